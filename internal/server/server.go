@@ -218,6 +218,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	if err != nil {
 		return err
 	}
+	group.Go(func() { s.watchStoreFiles(serving) })
 	group.Go(func() { s.runRetention(serving) })
 	group.Go(func() { s.keepClockOriginSaved(serving) })
 	group.Go(func() { s.watchRemoval(serving) })

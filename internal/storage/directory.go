@@ -93,6 +93,16 @@ func (d directory) ListPages(name string, visit func(names []string)) error {
 	}
 }
 
+func (d directory) Stat(name string) (FileStatus, error) {
+	info, err := os.Stat(d.resolvePath(name))
+	if err != nil {
+		return FileStatus{}, err
+	}
+	system := info.Sys().(*syscall.Stat_t)
+	id := FileID{Device: uint64(system.Dev), Inode: system.Ino} //nolint:unconvert // Dev has 32 bits on macOS.
+	return FileStatus{ID: id, Size: info.Size(), ModificationTime: info.ModTime().UnixNano()}, nil
+}
+
 func (d directory) OpenReader(name string) (File, error) { return d.openFile(name, os.O_RDONLY) }
 
 func (d directory) OpenWriter(name string) (File, error) {

@@ -15,6 +15,8 @@ var (
 	ErrPruned = fmt.Errorf("%w: pruned", ErrNotFound)
 	// ErrDamaged means that the item was stored but cannot be read back.
 	ErrDamaged = errors.New("stored data is damaged")
+	// ErrFileLost means that another program has removed data on which the running process depends.
+	ErrFileLost = errors.New("a file in use has been deleted, replaced or truncated")
 
 	errReadOnly = errors.New("store is read-only")
 	errClosed   = errors.New("store is closed")

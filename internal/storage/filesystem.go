@@ -29,6 +29,8 @@ type FileSystem interface {
 	List(name string) ([]string, error)
 	// ListPages is List for a large directory. It calls visit with some of the names at a time, in any order.
 	ListPages(name string, visit func(names []string)) error
+	// Stat describes the file that name refers to now. It needs no file descriptor.
+	Stat(name string) (FileStatus, error)
 	// OpenReader opens an existing file for reading.
 	OpenReader(name string) (File, error)
 	// OpenWriter opens a file for reading and writing, and creates it if it is missing.
@@ -41,6 +43,17 @@ type FileSystem interface {
 	Remove(name string) error
 	// NewSalt returns a value that clients and peers cannot predict.
 	NewSalt() uint32
+}
+
+// FileID distinguishes the files that exist or are open at one time.
+type FileID struct{ Device, Inode uint64 }
+
+// FileStatus is the result of FileSystem.Stat.
+type FileStatus struct {
+	ID   FileID
+	Size int64
+	// ModificationTime is only compared for equality.
+	ModificationTime int64
 }
 
 // File is an open file. Unwritten ranges read as zeros.

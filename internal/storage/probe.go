@@ -12,6 +12,9 @@ func (s *Store) ProbeDisk() error {
 	if err == nil {
 		err = s.segment.file.Sync()
 	}
+	if err == nil {
+		err = s.checkActiveFiles()
+	}
 	if err != nil {
 		s.err = fmt.Errorf("sync log: %w", err)
 	}

@@ -289,7 +289,7 @@ func (s *Store) resumeLog(replay *logReplay) (err error) {
 			return err
 		}
 	}
-	return writeHead(s.fileSystem, s.newest)
+	return s.publishActiveSegment()
 }
 
 // restartLog leaves damaged segments as they are and starts a new one, whose summary records any

@@ -1,6 +1,10 @@
 package storage
 
-import "mirova.example/viewsync/internal/protocol"
+import (
+	"errors"
+
+	"mirova.example/viewsync/internal/protocol"
+)
 
 // scrubMinimumCost is what one read counts against the byte limit of Scrub, at least.
 const scrubMinimumCost = 4096
@@ -14,21 +18,31 @@ func (s *Store) Scrub(from protocol.Sequence, byteLimit int) (next protocol.Sequ
 		if next, found = s.findNextBlock(next); !found {
 			return 1
 		}
-		for _, parts := range [][]historyPart{{partHeader, partBatches}, {partResults}} {
-			// readHistory records damage. Any other error is transient, and the next pass retries.
-			size, _ := readHistory(s, next, func(entry indexEntry) (size int, err error) {
-				for _, part := range parts {
-					if _, err := s.readPart(next, part, entry[part]); err != nil {
-						return 0, err
-					}
-					size += int(entry[part].size)
-				}
-				return size, nil
-			}, parts...)
-			byteLimit -= max(size, scrubMinimumCost)
-		}
+		// An error that is not damage is transient, and the next pass retries.
+		cost, _ := s.scrubSequence(next)
+		byteLimit -= cost
 	}
 	return next
+}
+
+// scrubSequence reads the block and the results of sequence, and turns damage into a gap. cost is in bytes.
+func (s *Store) scrubSequence(sequence protocol.Sequence) (cost int, failure error) {
+	for _, parts := range [][]historyPart{{partHeader, partBatches}, {partResults}} {
+		size, err := readHistory(s, sequence, func(entry indexEntry) (size int, err error) {
+			for _, part := range parts {
+				if _, err := s.readPart(sequence, part, entry[part]); err != nil {
+					return 0, err
+				}
+				size += int(entry[part].size)
+			}
+			return size, nil
+		}, parts...)
+		cost += max(size, scrubMinimumCost)
+		if !errors.Is(err, ErrNotFound) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return cost, failure
 }
 
 // findNextBlock returns the lowest stored and unpruned sequence at or above from.

@@ -102,10 +102,37 @@ func scanRecord(data []byte, salt, segment uint32, offset int) (scanned scannedR
 
 // segmentWriter appends to the newest segment.
 type segmentWriter struct {
+	name                              string
 	file                              File
+	id                                FileID
 	capacity, endOffset, syncedOffset int
 	// checksumDiskBlock is the index of the disk block with the latest kindVoteChecksum record.
 	checksumDiskBlock int
+	// lastHeader is that of the latest record, and checkedHeader what lastHeader was at the previous checkPath.
+	lastHeader, checkedHeader writtenHeader
+}
+
+// writtenHeader is a copy of headerSize bytes of a segment.
+type writtenHeader struct {
+	offset  int
+	content [headerSize]byte
+}
+
+// openSegmentWriter opens a segment that is durable and holds content, whose last record starts at lastOffset.
+func openSegmentWriter(fileSystem FileSystem, name string, content []byte, lastOffset, capacity int) (*segmentWriter, error) {
+	status, err := fileSystem.Stat(name)
+	if err != nil {
+		return nil, err
+	}
+	file, err := fileSystem.OpenWriter(name)
+	if err != nil {
+		return nil, err
+	}
+	header := writtenHeader{lastOffset, [headerSize]byte(content[lastOffset:])}
+	return &segmentWriter{
+		name: name, file: file, id: status.ID, capacity: capacity, endOffset: len(content), syncedOffset: len(content),
+		lastHeader: header, checkedHeader: header,
+	}, nil
 }
 
 // createSegment durably creates a segment with its summary and at least freeSize bytes for records.
@@ -120,11 +147,7 @@ func createSegment(fileSystem FileSystem, id label, summary []byte, freeSize int
 	if err := replaceFile(fileSystem, name, content, int64(capacity)); err != nil {
 		return nil, err
 	}
-	file, err := fileSystem.OpenWriter(name)
-	if err != nil {
-		return nil, err
-	}
-	return &segmentWriter{file: file, capacity: capacity, endOffset: len(content), syncedOffset: len(content)}, nil
+	return openSegmentWriter(fileSystem, name, content, labelSize, capacity)
 }
 
 // resumeSegment durably erases the torn tail of a scanned segment, so that its reordered records
@@ -144,11 +167,8 @@ func resumeSegment(fileSystem FileSystem, segment uint32, data []byte, scan segm
 	if err != nil {
 		return nil, err
 	}
-	file, err := fileSystem.OpenWriter(name)
-	if err != nil {
-		return nil, err
-	}
-	return &segmentWriter{file: file, capacity: len(data), endOffset: scan.endOffset, syncedOffset: scan.endOffset}, nil
+	lastOffset := int(scan.records[len(scan.records)-1].offset)
+	return openSegmentWriter(fileSystem, name, data[:scan.endOffset], lastOffset, len(data))
 }
 
 func (w *segmentWriter) hasSpace(size int) bool { return w.endOffset+size+headerSize <= w.capacity }
@@ -158,6 +178,7 @@ func (w *segmentWriter) writeRecords(id label, buffer []byte, sealed []record) (
 	for start := 0; start < len(buffer); {
 		next := sealRecord(buffer[start:], id.salt, id.segment, uint32(w.endOffset+start), uint32(w.syncedOffset))
 		sealed = append(sealed, next)
+		w.lastHeader = writtenHeader{w.endOffset + start, [headerSize]byte(buffer[start:])}
 		start += int(next.size)
 	}
 	_, err := w.file.WriteAt(buffer, int64(w.endOffset))

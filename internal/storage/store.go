@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -55,6 +56,10 @@ type Store struct {
 	unreadableBlocks, unreadableResults Ranges
 
 	segments segmentTable
+	// activeSegment is the number of the segment that the writer appends to, once the head names it.
+	activeSegment atomic.Uint32
+	// isHeadLost asks the writer to write the head again.
+	isHeadLost atomic.Bool
 
 	// The fields below belong to the writer.
 

@@ -133,11 +133,18 @@ func (s *Store) Sync() error {
 
 func (s *Store) syncLog() error {
 	if s.flushBuffer() == nil {
-		if err := s.segment.syncRecords(); err != nil {
+		if err := s.syncSegment(); err != nil {
 			s.err = fmt.Errorf("sync log: %w", err)
 		}
 	}
 	return s.err
+}
+
+func (s *Store) syncSegment() error {
+	if err := s.segment.syncRecords(); err != nil {
+		return err
+	}
+	return s.checkActiveFiles()
 }
 
 func (s *Store) writeBuffer() (err error) {
@@ -164,7 +171,7 @@ func (s *Store) writeBuffer() (err error) {
 // Each step is durable before the next: records, index, new segment, head.
 func (s *Store) startSegment(requiredSize int) error {
 	if s.segment != nil {
-		if err := s.segment.syncRecords(); err != nil {
+		if err := s.syncSegment(); err != nil {
 			return err
 		}
 		previous := s.segment
@@ -196,5 +203,14 @@ func (s *Store) startSegment(requiredSize int) error {
 		return err
 	}
 	s.segment = segment
-	return writeHead(s.fileSystem, s.newest)
+	return s.publishActiveSegment()
+}
+
+// publishActiveSegment makes the head name the segment s.newest.
+func (s *Store) publishActiveSegment() error {
+	if err := writeHead(s.fileSystem, s.newest); err != nil {
+		return err
+	}
+	s.activeSegment.Store(s.newest.segment)
+	return nil
 }

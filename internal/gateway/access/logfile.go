@@ -16,10 +16,16 @@ const (
 	maxLineSize = 16 << 10
 )
 
-// logFile removes the incomplete last line of an earlier process before its first write.
+// logFile appends to the file that its path names at each write, so another program may rotate, truncate or delete it.
+// It removes the incomplete last line of an earlier process before its first write.
 type logFile struct {
 	lumberjack.Logger
 	isTailChecked bool
+	// previousInfo describes the path before the previous write, and is nil if it did not exist.
+	previousInfo fs.FileInfo
+	// previousWriteSize is the number of bytes that the previous write has added to the file.
+	previousWriteSize int
+	hasIncompleteLine bool
 }
 
 // OpenLogFile returns a file that rotates by size, and keeps fileCount compressed predecessors.
@@ -35,7 +41,35 @@ func (f *logFile) Write(lines []byte) (int, error) {
 		}
 		f.isTailChecked = true
 	}
-	return f.Logger.Write(lines)
+	size := f.closeIfRotated()
+	skippedSize := 0
+	if f.hasIncompleteLine && size == 0 {
+		// The start of the first line is in the previous file.
+		skippedSize = bytes.IndexByte(lines, '\n') + 1
+	}
+	writtenSize, err := f.Logger.Write(lines[skippedSize:])
+	f.previousWriteSize = writtenSize
+	consumedSize := skippedSize + writtenSize
+	if consumedSize > 0 {
+		f.hasIncompleteLine = lines[consumedSize-1] != '\n'
+	}
+	return consumedSize, err
+}
+
+// closeIfRotated makes the next write open the path again, unless the previous write is its only change. It returns
+// the size of the file at the path.
+func (f *logFile) closeIfRotated() int64 {
+	previous := f.previousInfo
+	info, err := os.Stat(f.Filename)
+	f.previousInfo = info
+	isUnchanged := err == nil && os.SameFile(info, previous) && info.Size() == previous.Size()+int64(f.previousWriteSize)
+	if !isUnchanged {
+		_ = f.Close() // The descriptor is released even after an error.
+	}
+	if err != nil {
+		return 0
+	}
+	return info.Size()
 }
 
 func truncateTornLine(path string) error {

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,5 +26,40 @@ func TestRestartRemovesOnlyATornLastLine(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, string(content), strings.Repeat(line, lineCount+1))
 		}
+	}
+}
+
+func TestLogFollowsItsPathAfterAnExternalRotation(t *testing.T) {
+	for name, test := range map[string]struct {
+		rotateFile func(path string) error
+		expected   string
+	}{
+		"none":     {func(string) error { return nil }, "1\n2\n3\ntorn\n4\n5\n"},
+		"rename":   {func(path string) error { return os.Rename(path, path+".1") }, "4\n5\n"},
+		"delete":   {os.Remove, "4\n5\n"},
+		"truncate": {func(path string) error { return os.Truncate(path, 0) }, "4\n5\n"},
+		"rename and create": {func(path string) error {
+			return errors.Join(os.Rename(path, path+".1"), os.WriteFile(path, nil, 0o600))
+		}, "4\n5\n"},
+		"delete the directory": {func(path string) error { return os.RemoveAll(filepath.Dir(path)) }, "4\n5\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "access", "access.log")
+			output := OpenLogFile(path, 1)
+			writeParts := func(parts ...string) {
+				for _, part := range parts {
+					size, err := output.Write([]byte(part))
+					require.NoError(t, err)
+					require.Equal(t, size, len(part))
+				}
+			}
+			writeParts("1\n", "2\n", "3\nto")
+			require.NoError(t, test.rotateFile(path))
+			writeParts("rn\n4\n", "5\n")
+			require.NoError(t, output.Close())
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, string(content), test.expected)
+		})
 	}
 }

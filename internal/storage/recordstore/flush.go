@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"mirova.example/viewsync/internal/storage"
 )
 
 // The background tasks. The root has its own, because all nodes of a deeper level fill at about one time.
@@ -13,6 +15,7 @@ const (
 	rootCompactionTask
 	innerCompactionTask
 	loadTask
+	fileCheckTask
 	taskCount
 )
 
@@ -126,11 +129,13 @@ func (s *Store) completeFlush() error {
 }
 
 func (s *Store) startWorkers(ctx context.Context) {
+	tracker := &storage.FileTracker{FileSystem: s.options.FileSystem}
 	for task, runTask := range [taskCount]func() error{
 		syncTask:            s.Sync,
 		rootCompactionTask:  func() error { return s.compactNodes(ctx, func(n node) bool { return n == root }) },
 		innerCompactionTask: func() error { return s.compactNodes(ctx, func(n node) bool { return n != root }) },
 		loadTask:            func() error { return s.loader.loadRemaining(ctx) },
+		fileCheckTask:       func() error { return s.checkFiles(tracker) },
 	} {
 		s.workers.Go(func() {
 			for delay := s.options.SyncInterval; s.waitForTask(ctx, task, delay) == nil && s.failures.getPermanent() == nil; {

@@ -67,6 +67,10 @@ func (f *fileSystem) ListPages(name string, visit func([]string)) error {
 	return f.hook.runCall(List, name, func() error { return f.inner.ListPages(name, visit) })
 }
 
+func (f *fileSystem) Stat(name string) (storage.FileStatus, error) {
+	return getResult(f.hook, Stat, name, func() (storage.FileStatus, error) { return f.inner.Stat(name) })
+}
+
 func (f *fileSystem) OpenReader(name string) (storage.File, error) {
 	return f.openFile(name, f.inner.OpenReader)
 }

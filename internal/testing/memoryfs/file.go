@@ -13,6 +13,9 @@ type inode struct {
 	syncedSize int64
 	// unsyncedWrites holds the writes since the last sync, oldest first.
 	unsyncedWrites []write
+	// number is 0 until Stat assigns one.
+	number     uint64
+	writeCount int64
 }
 
 // write is an undo record: previous is what data held at offset, shorter than length if data ended.
@@ -22,7 +25,7 @@ type write struct {
 }
 
 func (n *inode) clone() *inode {
-	return &inode{slices.Clone(n.data), n.size, n.syncedSize, slices.Clone(n.unsyncedWrites)}
+	return &inode{data: slices.Clone(n.data), size: n.size, syncedSize: n.syncedSize, unsyncedWrites: slices.Clone(n.unsyncedWrites)}
 }
 
 // sliceData returns the stored bytes in [start, end).
@@ -87,6 +90,7 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 		n.unsyncedWrites = append(n.unsyncedWrites, write{offset, int64(len(data)), slices.Clone(n.sliceData(offset, end))})
 		n.data = append(n.data, make([]byte, max(0, end-int64(len(n.data))))...)
 		n.size = max(n.size, end)
+		n.writeCount++
 		count = copy(n.data[offset:], data)
 		f.owner.transferredBytes += count
 	})

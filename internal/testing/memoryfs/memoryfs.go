@@ -23,6 +23,7 @@ type FileSystem struct {
 	// generation invalidates the handles and the lock of a process that crashed.
 	generation int
 	saltCount  uint32
+	inodeCount uint64
 
 	transferredBytes int
 	operationCount   int
@@ -145,6 +146,21 @@ func (f *FileSystem) ListAll() []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return slices.Sorted(maps.Keys(f.files))
+}
+
+// Stat implements storage.FileSystem. The modification time is the number of writes.
+func (f *FileSystem) Stat(name string) (storage.FileStatus, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	n := f.files[name]
+	if n == nil {
+		return storage.FileStatus{}, &fs.PathError{Op: "stat", Path: name, Err: fs.ErrNotExist}
+	}
+	if n.number == 0 {
+		f.inodeCount++
+		n.number = f.inodeCount
+	}
+	return storage.FileStatus{ID: storage.FileID{Inode: n.number}, Size: n.size, ModificationTime: n.writeCount}, nil
 }
 
 // OpenReader implements storage.FileSystem.

@@ -1,0 +1,18 @@
+# L1006: deleted files went unnoticed
+
+A clean-up job deleted `*.log` under a running replica. For 45 s it kept voting into an unlinked file and counted as a copy, because `fdatasync` on the descriptor succeeded.
+The outbox's open runs and the access log had the same fault.
+
+| Decision | Alternative, and why not |
+|---|---|
+| Every sync of the log is followed by one `stat` and one read of a record header | A periodic check lets votes out for its whole period. The link count of the descriptor misses a rename and a mount. `inotify` misses a mount, and the simulator cannot run it |
+| The header that is read is the last one of the previous sync | `cp` of a backup keeps the inode and the size, and the newest record is written after it, so it is always intact |
+| A deleted newest segment is written again before the process stops | Stopping alone discards the only copy of the votes, and one job may hit more than f replicas. Continuing would hide the job from the operator |
+| The loss of an older file is a gap | Stopping gains nothing: the next start lists the same blocks as stored |
+| A changed file only selects sequences, which the ordinary read path then confirms | Pruning by another process also deletes and modifies segments. Reading the whole index after each of those would take 64 bytes for every stored block |
+| The periodic check is a task of the server, not of the node | It needs no protocol state, and a new task of the node would change every recorded simulator seed |
+
+**Limits.** Bytes that are altered in place in the newest segment, a snapshot or the outbox are damage, which checksums find at the next read. So is an old segment that was
+truncated while the replica was stopped. Epoch proofs, the prune mark and the catalog are not checked, because a start recovers each.
+
+Tests: `internal/storage/filecheck_test.go`, `internal/storage/recordstore/filecheck_test.go`, `cmd/viewsync/lost_files_test.go` and `TestLogFollowsItsPathAfterAnExternalRotation`.
