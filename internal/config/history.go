@@ -1,7 +1,6 @@
 package config
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -57,7 +56,7 @@ func (h *HistorySettings) complete(replicaPath string) error {
 	if h.S3.Bucket == "" || h.S3.AccessKeyID == "" || h.S3.SecretKeyFile == "" {
 		return errors.New("history.s3 needs endpoint, bucket, access_key_id and secret_key_file")
 	}
-	if h.S3.Region = cmp.Or(h.S3.Region, "us-east-1"); !filepath.IsAbs(h.S3.SecretKeyFile) {
+	if !filepath.IsAbs(h.S3.SecretKeyFile) {
 		h.S3.SecretKeyFile = filepath.Join(replicaPath, h.S3.SecretKeyFile)
 	}
 	_, err := h.S3.ParseEndpoint()

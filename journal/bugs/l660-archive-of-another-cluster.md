@@ -14,7 +14,7 @@ If one is of another cluster and neither of its own, it writes nothing: `archive
 Refusing every catalog with another signature would also refuse a damaged one, and one of a retired key.
 
 **Limits.** A location in which both clusters already have files keeps working for both, as before. So does one whose first and last files are both unreadable, or that has only a catalog.
-That is the open issue [L855](l855-archive-without-a-known-owner.md).
+[L855](l855-archive-without-a-known-owner.md) later closed these cases.
 
 **Cost.** One listing before a replica's first file. `TestReplicasShareOneArchiveWithinTheirLimit` now expects that listing instead of none.
 

@@ -200,7 +200,7 @@ func (a *Archive) SynchronizeCatalogs(ctx context.Context) error {
 	if len(unsigned) == 0 {
 		return nil
 	}
-	if err := a.checkOwner(ctx); err != nil {
+	if err := a.claimLocation(ctx); err != nil {
 		return err
 	}
 	if err := a.local.copyRanges(ctx, a.signed, unsigned); err != nil {

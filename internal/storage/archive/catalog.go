@@ -113,8 +113,12 @@ type catalog struct {
 
 func getCatalogPrefix(member protocol.MemberID) string { return fmt.Sprintf("catalog/%d/", member) }
 
+func formatCatalogOwner(clusterID protocol.Hash, member protocol.MemberID) string {
+	return fmt.Sprintf("viewsync catalog %d %s %d", catalogVersion, clusterID, member)
+}
+
 func newCatalogs(config *Config, clusterID protocol.Hash) (local, signed *catalog) {
-	owner := fmt.Sprintf("viewsync catalog %d %s %d", catalogVersion, clusterID, config.Self)
+	owner := formatCatalogOwner(clusterID, config.Self)
 	local = &catalog{
 		objects: NewDirectory(config.Catalog, config.Self), owner: owner, tagSize: len(signing.Digest{}),
 		newTag:  func(digest signing.Digest) []byte { return digest[:] },

@@ -102,8 +102,11 @@ func (a *Archive) writeDamage(ctx context.Context) error {
 // other catalog has an authentic one. It does no I/O unless a read has failed. It needs the lock.
 func (a *Archive) RepairCatalogs(ctx context.Context) (isRepaired bool, err error) {
 	isRepaired, err = a.repairCatalog(ctx, a.local, a.signed)
-	if isRepaired || err != nil || a.config.Signer == nil {
+	if isRepaired || err != nil || a.config.Signer == nil || a.signed.failedName.Load() == nil {
 		return isRepaired, err
+	}
+	if _, err := a.checkOwner(ctx); err != nil {
+		return false, err
 	}
 	return a.repairCatalog(ctx, a.signed, a.local)
 }

@@ -28,6 +28,15 @@ type ObjectStore interface {
 	Put(ctx context.Context, name string, write func(io.Writer) error) error
 }
 
+// exclusivePutProbeName is the object with which a remoteStore is tested.
+const exclusivePutProbeName = "catalog/probe"
+
+// remoteStore is an ObjectStore whose Put is exclusive only if a remote service supports that.
+type remoteStore interface {
+	// CheckExclusivePut returns an error if Put can replace an object. It may create or replace the one called name.
+	CheckExclusivePut(ctx context.Context, name string) error
+}
+
 // ListFiles returns the archive files in objects by ascending first sequence. They overlap if different
 // members wrote them. Its time grows with the archive.
 func ListFiles(ctx context.Context, objects ObjectStore) (files []FileRange, covered storage.Ranges, err error) {

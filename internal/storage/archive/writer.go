@@ -82,16 +82,26 @@ func readGroups(name FileRange, readBlock func(protocol.Sequence) (*Block, error
 	return nil
 }
 
+// encodeFileHeader returns the first bytes of a file of this cluster.
+func (a *Archive) encodeFileHeader() []byte {
+	header := newFileHeader(formatVersion, a.clusterID)
+	return storage.AppendChecksum(0, protocol.Encode(&header))
+}
+
 // WriteFile atomically and durably creates the file that holds the blocks of name. The file counts only
 // after VerifyFile. The error matches fs.ErrExist if another replica has finished the file first. The caller
 // holds the lock.
 func (a *Archive) WriteFile(ctx context.Context, name FileRange, readBlock func(protocol.Sequence) (*Block, error)) error {
-	if err := a.checkOwner(ctx); err != nil {
+	if err := a.claimLocation(ctx); err != nil {
 		return err
 	}
+	if service, isService := a.config.Objects.(remoteStore); isService {
+		if err := service.CheckExclusivePut(ctx, exclusivePutProbeName); err != nil {
+			return err
+		}
+	}
 	return a.config.Objects.Put(ctx, name.GetFileName(), func(output io.Writer) error {
-		header := newFileHeader(formatVersion, a.clusterID)
-		if _, err := output.Write(storage.AppendChecksum(0, protocol.Encode(&header))); err != nil {
+		if _, err := output.Write(a.encodeFileHeader()); err != nil {
 			return err
 		}
 		var groups []group

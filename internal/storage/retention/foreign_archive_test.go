@@ -13,7 +13,6 @@ import (
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/faultfs"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -97,10 +96,11 @@ func TestCatalogOfAnotherClusterSurvivesIfNoFileShowsTheOwner(t *testing.T) {
 				requireUnchanged := addForeignArchive(t, successor)
 				changeLocation(t, successor)
 				requireUnchanged(t)
-				_, _ = successor.Export(t, math.MaxInt64) // A fix may refuse the command.
+				_, err := successor.Export(t, math.MaxInt64)
+				require.ErrorIs(t, err, archive.ErrForeignArchive)
 				startService(t, successor, 0)
 				advanceTime(time.Minute)
-				knownbug.ExpectFailure(t, "L855", requireUnchanged)
+				requireUnchanged(t)
 			})
 		})
 	}
@@ -129,4 +129,53 @@ func TestStrayFileOfAnotherClusterStopsNoArchiving(t *testing.T) {
 	second := chain.StartReplica(t, chain.Steps[40:])
 	second.Archive = first.Archive
 	require.Equal(t, len(second.ExportAll(t)) > 0, true)
+}
+
+func TestLocationNamesItsClusterAfterItsFilesHaveGoneOffline(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	replica := chain.StartReplica(t, chain.Steps)
+	for _, name := range replica.ExportAll(t) {
+		require.NoError(t, replica.ArchiveDisk.Remove(name.GetFileName()))
+	}
+	require.NoError(t, replica.ArchiveDisk.EditFile("catalog/cluster", func(data []byte) {
+		content, _ := storage.CutChecksum(0, data)
+		content[bytes.Index(content, chain.Genesis.ClusterID[:])]++
+		copy(data, storage.AppendChecksum(0, slices.Clone(content)))
+	}))
+	_, err := replica.Export(t, math.MaxInt64)
+	require.ErrorIs(t, err, archive.ErrForeignArchive)
+	require.Equal(t, len(replica.ArchiveDisk.ListAll()), 1)
+}
+
+func TestClusterKeepsItsOwnLocationWithoutAFileOnline(t *testing.T) {
+	flipBit := func(data []byte) { data[len(data)/2] ^= 1 }
+	for name, changeLocation := range map[string]func(*chaintest.Chain, *memoryfs.FileSystem) error{
+		"earlier release and a retired key": func(chain *chaintest.Chain, disk *memoryfs.FileSystem) error {
+			chain.RotateKeys()
+			return disk.Remove("catalog/cluster")
+		},
+		"damaged cluster name": func(_ *chaintest.Chain, disk *memoryfs.FileSystem) error {
+			return disk.EditFile("catalog/cluster", flipBit)
+		},
+		"damaged catalog": func(_ *chaintest.Chain, disk *memoryfs.FileSystem) error {
+			return disk.EditFile("catalog/0/ranges", flipBit)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := chaintest.NewStandard(t, 1)
+			replica := chain.StartReplica(t, chain.Steps)
+			files := replica.ExportAll(t)
+			require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
+			names := replica.ArchiveDisk.ListAll()
+			for _, name := range files {
+				require.NoError(t, replica.ArchiveDisk.Remove(name.GetFileName()))
+			}
+			require.NoError(t, changeLocation(chain, replica.ArchiveDisk))
+			replica.ExportAll(t)
+			require.NoError(t, replica.OpenHistory(t).Archive.SynchronizeCatalogs(t.Context()))
+			require.Equal(t, fmt.Sprint(replica.ArchiveDisk.ListAll()), fmt.Sprint(names))
+			replica.ReplaceDisk(t, nil)
+			requireHistory(t, chain, replica.OpenHistory(t), 1, 50)
+		})
+	}
 }

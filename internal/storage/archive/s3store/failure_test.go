@@ -37,6 +37,7 @@ func TestEveryCallGivesUpOnAStalledService(t *testing.T) {
 			return
 		case strings.HasSuffix(request.URL.Path, "/stalled-body"):
 			response.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+			response.Header().Set("ETag", `"0"`)
 			_ = http.NewResponseController(response).Flush()
 		}
 		<-request.Context().Done()

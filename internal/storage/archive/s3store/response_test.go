@@ -18,6 +18,7 @@ const lastModified = "Mon, 02 Jan 2006 15:04:05 GMT"
 
 func TestSizeNeedsAContentLength(t *testing.T) {
 	store := newStoreWithHandler(t, mockConfig, func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("ETag", `"0"`)
 		if response.Header().Set("Last-Modified", lastModified); strings.HasSuffix(request.URL.Path, "/valid") {
 			response.Header().Set("Content-Length", "7")
 		}
@@ -65,6 +66,7 @@ func TestIgnoredRangeIsNeitherDataNorTruncation(t *testing.T) {
 	content := []byte("0123456789")
 	store := newStoreWithHandler(t, mockConfig, func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Last-Modified", lastModified)
+		response.Header().Set("ETag", `"0"`)
 		_, _ = response.Write(content)
 	})
 	buffer := make([]byte, len(content))

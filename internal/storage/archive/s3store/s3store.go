@@ -2,6 +2,7 @@
 package s3store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +11,11 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"mirova.example/viewsync/internal/storage/archive"
 )
@@ -24,15 +27,18 @@ const (
 	// 4 million archive files.
 	defaultMaxListingSize = 256 << 20
 	listedNameOverhead    = 16
+
+	defaultRegion = "us-east-1"
 )
 
 // Config locates an archive. Nothing is taken from the environment or an instance metadata service, and
-// requests go only to Endpoint.
+// requests go only to Endpoint or, for a global or legacy endpoint of AWS, to that of Region.
 type Config struct {
 	// Endpoint has the scheme http or https, and a host.
 	Endpoint *url.URL
-	Region   string
-	Bucket   string
+	// Region defaults to that of an AWS Endpoint, and otherwise to defaultRegion.
+	Region string
+	Bucket string
 	// Prefix is the slash-separated directory in Bucket. It may be empty.
 	Prefix                       string
 	AccessKeyID, SecretAccessKey string
@@ -43,26 +49,42 @@ type Store struct {
 	client         minio.Core
 	bucket, prefix string
 	maxListingSize int
+	// isPutExclusive is set once CheckExclusivePut has succeeded.
+	isPutExclusive atomic.Bool
 }
 
 // New sends no request.
 func New(config Config) (*Store, error) {
-	isSecure := config.Endpoint.Scheme == "https"
-	transport, err := minio.DefaultTransport(isSecure)
+	transport, err := minio.DefaultTransport(config.Endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
 	transport.Proxy = nil
+	transport.ResponseHeaderTimeout = 0                    // Each method has its own timeout.
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // There is one host, and a restore reads many pages at once.
+	return newStore(config, transport)
+}
+
+func newStore(config Config, inner http.RoundTripper) (*Store, error) {
+	endpointRegion := s3utils.GetRegionFromURL(*config.Endpoint)
+	region := cmp.Or(config.Region, endpointRegion, defaultRegion)
+	if endpointRegion != "" && region != endpointRegion {
+		return nil, fmt.Errorf("region is %q, but the endpoint %s is in %q", region, config.Endpoint.Host, endpointRegion)
+	}
+	transport := checkedTransport{inner: inner}
+	if s3utils.IsAmazonEndpoint(*config.Endpoint) {
+		transport.awsRegion = region
+	}
 	client, err := minio.NewCore(config.Endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure: isSecure, Transport: checkedTransport{transport}, Region: config.Region, MaxRetries: 3,
+		Secure: config.Endpoint.Scheme == "https", Transport: transport, Region: region, MaxRetries: 3,
 	})
 	if err != nil {
 		return nil, err
 	}
-	client.SetS3EnableDualstack(false)
-	return &Store{*client, config.Bucket, strings.TrimPrefix(strings.Trim(config.Prefix, "/")+"/", "/"), defaultMaxListingSize}, nil
+	client.SetS3EnableDualstack(strings.Contains(config.Endpoint.Host, ".dualstack."))
+	prefix := strings.TrimPrefix(strings.Trim(config.Prefix, "/")+"/", "/")
+	return &Store{client: *client, bucket: config.Bucket, prefix: prefix, maxListingSize: defaultMaxListingSize}, nil
 }
 
 func (s *Store) wrapError(name string, err error) error {
@@ -115,8 +137,19 @@ func (s *Store) List(ctx context.Context) (names []string, err error) {
 	return names, err
 }
 
+var errObjectAppeared = errors.New("the object is readable, but the HEAD request has failed")
+
 // GetSize implements archive.ObjectStore.
-func (s *Store) GetSize(ctx context.Context, name string) (size int64, err error) {
+func (s *Store) GetSize(ctx context.Context, name string) (int64, error) {
+	size, err := s.requestSize(ctx, name)
+	if errors.Is(err, errObjectAppeared) {
+		// Another replica may have created the object between the two requests.
+		return s.requestSize(ctx, name)
+	}
+	return size, err
+}
+
+func (s *Store) requestSize(ctx context.Context, name string) (size int64, err error) {
 	err = archive.RunWithStallTimeout(ctx, func(ctx context.Context, _ func()) error {
 		info, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 		if size = info.Size; err == nil && size < 0 {
@@ -124,7 +157,19 @@ func (s *Store) GetSize(ctx context.Context, name string) (size int64, err error
 		}
 		return s.wrapError(name, err)
 	})
-	return size, err
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrExist) && !errors.Is(err, io.EOF) {
+		return size, err
+	}
+	return 0, s.confirmHeadError(ctx, name, err)
+}
+
+// confirmHeadError repeats a failed HEAD request as GET, because only a body shows that the service has written the error.
+func (s *Store) confirmHeadError(ctx context.Context, name string, headError error) error {
+	err := s.ReadAt(ctx, name, make([]byte, 1), 0)
+	if err == nil || errors.Is(err, io.EOF) {
+		return fmt.Errorf("%w: %s", errObjectAppeared, headError.Error())
+	}
+	return err
 }
 
 // ReadAt implements archive.ObjectStore.
@@ -150,7 +195,8 @@ func (s *Store) ReadAt(ctx context.Context, name string, buffer []byte, offset i
 	})
 }
 
-// Sync implements archive.ObjectStore. An object is durable once it is visible.
+// Sync implements archive.ObjectStore. The S3 API has no such request, so the service must
+// make an object durable before it is visible. No client can test that.
 func (*Store) Sync(context.Context, string) error { return nil }
 
 // progressReader calls reportProgress after every progressSize bytes.

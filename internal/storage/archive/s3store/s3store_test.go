@@ -137,6 +137,11 @@ func TestRealServer(t *testing.T) {
 		require.NoError(t, putObject(t.Context(), store, "locked/large", content, nil))
 		require.NoError(t, store.Replace(t.Context(), "locked/small", content[:10]))
 	})
+	t.Run("the service honors If-None-Match", func(t *testing.T) {
+		for range 2 {
+			require.NoError(t, newStore(t, server.SecretAccessKey).CheckExclusivePut(t.Context(), "probe"))
+		}
+	})
 	t.Run("a wrong secret is named", func(t *testing.T) {
 		require.ErrorContains(t, putObject(t.Context(), newStore(t, "wrong"), "refused", content, nil), "signature")
 	})

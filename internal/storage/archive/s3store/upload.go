@@ -2,21 +2,29 @@ package s3store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
 	"io"
 	"io/fs"
+	"sync"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"mirova.example/viewsync/internal/storage/archive"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
-// partSize is the size of a part of an upload, and so the memory that an upload needs.
-const partSize = 8 << 20
+const (
+	// partSize is the size of a part of an upload, and so the memory that an upload needs.
+	partSize = 8 << 20
+	// completionTimeout bounds the completion of an upload, for which the S3 API allows several minutes.
+	completionTimeout = 10 * time.Minute
+	// livenessInterval is the period of the requests that show, during a completion, that the service still responds.
+	livenessInterval = 2 * time.Second
+)
 
 // computeContentMD5 returns the checksum without which a bucket with Object Lock refuses data.
 func computeContentMD5(data []byte) string {
@@ -48,6 +56,28 @@ func (s *Store) Put(ctx context.Context, name string, write func(io.Writer) erro
 		}
 		return err
 	})
+}
+
+// CheckExclusivePut returns an error if the service ignores If-None-Match. It uploads the object called name, twice if
+// that is new. After a success it sends no further request.
+func (s *Store) CheckExclusivePut(ctx context.Context, name string) error {
+	if s.isPutExclusive.Load() {
+		return nil
+	}
+	for range 2 {
+		err := s.Put(ctx, name, func(output io.Writer) error {
+			_, err := io.WriteString(output, "viewsync tests If-None-Match with this object.\n")
+			return err
+		})
+		if errors.Is(err, fs.ErrExist) {
+			s.isPutExclusive.Store(true)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.wrapError(name, errors.New("the service ignores If-None-Match, so an upload could replace an archive file; use a service with conditional writes, or a directory"))
 }
 
 // upload is the io.Writer of one multipart upload.
@@ -89,15 +119,26 @@ func (u *upload) completeObject() error {
 	if err := u.sendPart(); err != nil {
 		return err
 	}
-	// This check narrows the race on a service that ignores If-None-Match.
-	if _, err := u.GetSize(u.ctx, u.name); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, fs.ErrExist)
-	}
-	u.reportProgress()
+	ctx, cancel := context.WithTimeout(u.ctx, completionTimeout)
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer cancel()
+	monitor.Go(func() { u.monitorLiveness(ctx) })
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	_, err := u.client.CompleteMultipartUpload(u.ctx, u.bucket, u.prefix+u.name, u.id, u.parts, options)
+	_, err := u.client.CompleteMultipartUpload(ctx, u.bucket, u.prefix+u.name, u.id, u.parts, options)
 	return u.wrapError(u.name, err)
+}
+
+// monitorLiveness reports progress for as long as the service responds to other requests, until ctx ends.
+func (u *upload) monitorLiveness(ctx context.Context) {
+	for wait.Sleep(ctx, livenessInterval) == nil {
+		// A service may lock the object that it is completing, so the request names another one.
+		_, err := u.GetSize(ctx, u.name+".absent")
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			u.reportProgress()
+		}
+	}
 }
 
 // newRequestBody returns a body that can seek, which the client needs to retry a request.
