@@ -9,9 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"regexp"
-	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,18 +22,12 @@ const (
 	// takeoverRounds is the number of rounds for which another gateway's checkpoint must stay outdated before this one
 	// publishes. Each gateway merges its own runs, so a change of the publisher uploads the whole index.
 	takeoverRounds = 3
-	// retentionRounds is the number of rounds for which a replaced object stays, for gateways that are restoring it.
-	retentionRounds = 10
 	// minUnchangedBlocks is the progress that justifies a checkpoint without a new record. Each commit is a block itself.
 	minUnchangedBlocks = 1000
 	uploadConcurrency  = 3
 )
 
-var (
-	errSuperseded = errors.New("another gateway has committed a checkpoint")
-	// objectNamePattern matches the names that a Publisher creates, and so may delete.
-	objectNamePattern = regexp.MustCompile(`^([0-9a-f]{64}\.(extent|manifest|signature)|temporary-\w+)$`)
-)
+var errSuperseded = errors.New("another gateway has committed a checkpoint")
 
 // Publisher keeps the member's checkpoint recent, together with those of its other gateways.
 type Publisher struct {
@@ -51,6 +42,7 @@ type Publisher struct {
 	outdatedRounds int
 	// unreferencedRounds counts, by name, the rounds in which the checkpoint has not needed an object.
 	unreferencedRounds map[string]int
+	lease              uploadLease
 	scrub              scrubState
 }
 
@@ -121,25 +113,26 @@ func (p *Publisher) PublishRound(ctx context.Context, local [partCount]*Snapshot
 		p.observed, p.outdatedRounds = current.hash, 0
 	}
 	isPublisher := current.hash == p.committed && current.hash != protocol.Hash{}
-	if isOutdated && (isPublisher || p.outdatedRounds >= takeoverRounds || isPaying && signed[PartOutbox] == nil) {
-		if err = p.publishManifest(ctx, &current, next); errors.Is(err, errSuperseded) {
-			return signed[PartOutbox], current.defect
-		}
-		isPublisher = err == nil
-	}
-	switch {
-	case isPublisher && local[PartOutbox] == nil:
-		// Another gateway may be taking over, and its uploads are unreferenced until it commits.
-	case isPublisher:
-		err = p.removeUnreferenced(ctx, &current, nil)
-	case errors.Is(err, syscall.ENOSPC):
-		// Only a deletion lets the upload succeed. After any other failure, including EDQUOT, which can be specific to a user,
-		// unreferenced objects may be another gateway's uploads.
-		err = errors.Join(err, p.removeUnreferenced(ctx, &current, next.listExtents()))
-	default:
+	shouldUpload := isOutdated && (isPublisher || p.outdatedRounds >= takeoverRounds || isPaying && signed[PartOutbox] == nil)
+
+	// Deletion comes first, because the upload may need the space, and stores have no common error for an exceeded quota.
+	var removalError error
+	if (isPublisher || shouldUpload) && local[PartOutbox] != nil {
+		removalError = p.removeUnreferenced(ctx, &current, next.listExtents())
+	} else {
 		p.unreferencedRounds = nil
 	}
-	return current.getSignedParts()[PartOutbox], cmp.Or(err, current.defect)
+	if shouldUpload {
+		err = p.publishManifest(ctx, &current, next)
+	}
+	if errors.Is(err, errSuperseded) {
+		err = nil
+	}
+	// The next round continues a failed upload, so that keeps its lease.
+	if err == nil {
+		p.releaseLease(ctx)
+	}
+	return current.getSignedParts()[PartOutbox], cmp.Or(err, removalError, current.defect)
 }
 
 // publishManifest uploads what the store lacks of next, commits it, and updates current.
@@ -159,6 +152,7 @@ func (p *Publisher) publishManifest(ctx context.Context, current *inventory, nex
 	if isSwapped, err := p.Ledger.SwapHash(ctx, current.hash, hash); !isSwapped {
 		return cmp.Or(err, errSuperseded)
 	}
+	p.startRetention(current)
 	current.hash, current.manifest, current.extents = hash, next, next.listExtents()
 	return nil
 }
@@ -203,25 +197,9 @@ func (p *Publisher) uploadExtent(ctx context.Context, snapshot *Snapshot, extent
 	if errors.Is(err, fs.ErrExist) {
 		err = p.Objects.Sync(ctx, name)
 	}
-	if err == nil {
-		p.clearDamage(name)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// removeUnreferenced deletes the objects that the checkpoint has not needed for retentionRounds, except pendingExtents.
-func (p *Publisher) removeUnreferenced(ctx context.Context, current *inventory, pendingExtents []recordstore.Extent) (err error) {
-	delete(current.stored, formatManifestName(current.hash))
-	delete(current.stored, formatSignatureName(current.hash))
-	for _, extent := range slices.Concat(current.extents, pendingExtents) {
-		delete(current.stored, formatExtentName(extent.Hash))
-	}
-	rounds := make(map[string]int, len(current.stored))
-	for name := range current.stored {
-		if rounds[name] = p.unreferencedRounds[name] + 1; rounds[name] > retentionRounds && objectNamePattern.MatchString(name) && err == nil {
-			err = p.Objects.Remove(ctx, name)
-		}
-	}
-	p.unreferencedRounds = rounds
-	return err
+	p.clearDamage(name)
+	return p.renewLease(ctx)
 }

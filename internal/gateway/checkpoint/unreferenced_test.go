@@ -9,7 +9,6 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/faultfs"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -32,13 +31,15 @@ func TestBucketAtItsQuotaAcceptsCheckpointsAgain(t *testing.T) {
 		err = publisher.publishIndex(t, index, true)
 	}
 	require.Equal(t, countRestoredRecords(t, objects, ledger) >= 50, true)
-	knownbug.ExpectFailure(t, "H885", func(t testing.TB) { require.NoError(t, err) })
+	require.NoError(t, err)
+	require.Equal(t, countRestoredRecords(t, objects, ledger), 60)
 }
 
 func TestIdlePublisherKeepsASlowUploadOfTheIncomingIndex(t *testing.T) {
 	objects, ledger, index := memoryfs.New(), &memoryLedger{}, newTestIndex(t).addRecords(t, 10)
 	publisher, successor := newPublisher(objects, ledger), newPublisher(objects, ledger)
 	require.NoError(t, publisher.publishIndex(t, index, true))
+	committedNames := objects.ListAll()
 	snapshot, err := newTestIndex(t).addRecords(t, 20).TakeSnapshot()
 	require.NoError(t, err)
 	defer snapshot.Release()
@@ -47,9 +48,21 @@ func TestIdlePublisherKeepsASlowUploadOfTheIncomingIndex(t *testing.T) {
 	for range retentionRounds + 1 {
 		require.NoError(t, publisher.publishIndex(t, index, true))
 	}
-	knownbug.ExpectFailure(t, "H886", func(t testing.TB) {
+	require.Equal(t, slices.Contains(objects.ListAll(), formatExtentName(extent.Hash)), true)
+
+	// The upload stays for as long as it makes progress, and no longer.
+	successor.Interval = 0
+	for range 3 {
+		require.NoError(t, successor.uploadExtent(t.Context(), &Snapshot{snapshot, protocol.Sequence(20)}, snapshot.ListExtents()[1], false))
+		for range leaseRounds {
+			require.NoError(t, publisher.publishIndex(t, index, true))
+		}
 		require.Equal(t, slices.Contains(objects.ListAll(), formatExtentName(extent.Hash)), true)
-	})
+	}
+	for range 2 {
+		require.NoError(t, publisher.publishIndex(t, index, true))
+	}
+	require.Equal(t, slices.Equal(objects.ListAll(), committedNames), true)
 }
 
 func TestFailedRepairKeepsAnIntactObject(t *testing.T) {
@@ -82,13 +95,17 @@ func TestGatewayAtItsQuotaKeepsTheUploadsOfAnother(t *testing.T) {
 	replaced, uploaded := formatManifestName(publisher.committed), formatExtentName(protocol.Hash{1})
 	require.NoError(t, publisher.publishIndex(t, index.addRecords(t, 10), true))
 	require.NoError(t, publisher.Objects.Replace(t.Context(), uploaded, nil))
+	other := newPublisher(objects, publisher.Ledger)
+	require.NoError(t, other.renewLease(t.Context()))
 	isAtQuota = true
 	index.addRecords(t, 10)
 	for range retentionRounds + 2 {
 		require.ErrorIs(t, publisher.publishIndex(t, index, true), syscall.EDQUOT)
 	}
 	require.Equal(t, slices.Contains(objects.ListAll(), uploaded), true)
-	knownbug.ExpectFailure(t, "H885", func(t testing.TB) {
-		require.Equal(t, slices.Contains(objects.ListAll(), replaced), false)
-	})
+	other.releaseLease(t.Context())
+	for _, isKept := range []bool{true, false} {
+		require.ErrorIs(t, publisher.publishIndex(t, index, true), syscall.EDQUOT)
+		require.Equal(t, slices.Contains(objects.ListAll(), replaced), isKept)
+	}
 }
