@@ -48,7 +48,11 @@ func (c *FileChecker) CheckFiles(ctx context.Context) (lost Ranges, err error) {
 	}
 	stored := c.store.ListStoredRanges()
 	err = c.verifySuspects(ctx)
-	return stored.Subtract(c.store.ListStoredRanges()).Subtract(c.store.ListPrunedRanges()), err
+	lost = stored.Subtract(c.store.ListStoredRanges()).Subtract(c.store.ListPrunedRanges())
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	c.store.missingHistory = c.store.missingHistory.Union(lost)
+	return lost, err
 }
 
 func (c *FileChecker) addCompletedSegments(activeSegment uint64) error {

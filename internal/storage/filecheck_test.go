@@ -148,6 +148,18 @@ func TestFirstCheckFindsASegmentThatWasDeletedBeforeTheStart(t *testing.T) {
 	s.requireGapsAreComplete(t, s.checkFiles(t))
 }
 
+func TestStartUsesASegmentThatWasPutBack(t *testing.T) {
+	s := newCheckedStore(t)
+	path := s.findLastPath(t, "log/*05.log")
+	require.NoError(t, os.Rename(path, path+".1"))
+	s.requireGapsAreComplete(t, s.checkFiles(t))
+	commitRange(t, s.Store, checkedBlockCount+1, checkedBlockCount+20)
+	require.NoError(t, os.Rename(path+".1", path))
+	s.restartStore(t)
+	require.Equal(t, s.checkFiles(t).Count(), 0)
+	requireHistory(t, s.Store, 1, checkedBlockCount+20)
+}
+
 func TestLossOfAnUncommittedBlockIsFatal(t *testing.T) {
 	s := newCheckedStore(t)
 	s.AppendBlock(newBlock(1, 500, 10))

@@ -54,6 +54,9 @@ type Store struct {
 	// These sequences left state.blocks and state.results after a read error. Summaries keep them, so that the next
 	// process reads them again.
 	unreadableBlocks, unreadableResults Ranges
+	// missingHistory holds the sequences whose files a FileChecker has found lost. Summaries keep them too, so that
+	// the next process uses the files if an operator has put them back.
+	missingHistory Ranges
 
 	segments segmentTable
 	// activeSegment is the number of the segment that the writer appends to, once the head names it.

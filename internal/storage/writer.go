@@ -189,7 +189,8 @@ func (s *Store) startSegment(requiredSize int) error {
 		return block.sequence <= s.state.lastCommitted && s.pruned.Contains(block.sequence)
 	})
 	summarized := s.state
-	summarized.blocks, summarized.results = s.state.blocks.Union(s.unreadableBlocks), s.state.results.Union(s.unreadableResults)
+	summarized.blocks = s.state.blocks.Union(s.unreadableBlocks).Union(s.missingHistory)
+	summarized.results = s.state.results.Union(s.unreadableResults).Union(s.missingHistory)
 	summary := appendRecord(nil, kindSummary, 0, &summarized)
 	s.mutex.Unlock()
 

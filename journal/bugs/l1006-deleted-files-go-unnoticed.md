@@ -9,6 +9,7 @@ The outbox's open runs and the access log had the same fault.
 | The header that is read is the last one of the previous sync | `cp` of a backup keeps the inode and the size, and the newest record is written after it, so it is always intact |
 | A deleted newest segment is written again before the process stops | Stopping alone discards the only copy of the votes, and one job may hit more than f replicas. Continuing would hide the job from the operator |
 | The loss of an older file is a gap | Stopping gains nothing: the next start lists the same blocks as stored |
+| Summaries keep the lost blocks | The first version forgot them, so a file that was moved away for a few seconds stayed unused for good |
 | A changed file only selects sequences, which the ordinary read path then confirms | Pruning by another process also deletes and modifies segments. Reading the whole index after each of those would take 64 bytes for every stored block |
 | The periodic check is a task of the server, not of the node | It needs no protocol state, and a new task of the node would change every recorded simulator seed |
 
