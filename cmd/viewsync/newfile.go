@@ -26,7 +26,11 @@ func writeNewFile(path string, write func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return errors.Join(fmt.Errorf("%s exists and is not overwritten; nothing was sent", path), os.Remove(partial.Name()))
 	}
-	return durablefile.Replace(path, mode, write)
+	// The lock is mandatory on SMB, where a write through another descriptor fails.
+	if err := partial.Truncate(0); err != nil {
+		return err
+	}
+	return durablefile.WriteAndRename(partial, path, write)
 }
 
 // lockPartialFile fails if the lock of file is held, or if its previous holder has renamed or removed file.

@@ -111,9 +111,13 @@ func SaveEpochs(directory string, epochs *protocol.Epochs) error {
 	if len(proofs) == 0 {
 		return nil
 	}
+	path, err := durablefile.ResolveLink(filepath.Join(directory, EpochsFileName))
+	if err != nil {
+		return err
+	}
+	directory = filepath.Dir(path)
 	// Several processes may save at once, so each has its own temporary file.
-	path := filepath.Join(directory, EpochsFileName)
-	temporaryPath := path + "." + rand.Text()
+	temporaryPath := filepath.Join(directory, EpochsFileName+"."+rand.Text())
 	removeAbandonedEpochFiles(directory)
 	if err := writeNewFile(temporaryPath, protocol.Append([]byte(epochsFileHeader), &proofs), publicFileMode); err != nil {
 		return err

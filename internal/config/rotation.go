@@ -2,10 +2,12 @@ package config
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -66,10 +68,7 @@ func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
 		path := filepath.Join(d.Path, name+NextKeySuffix)
 		_, err := os.Lstat(path)
 		if errors.Is(err, fs.ErrNotExist) {
-			var content []byte
-			if _, content, err = generateKeyFile(); err == nil {
-				err = replaceFile(path, content, secretFileMode)
-			}
+			err = createNextKey(filepath.Join(d.Path, name))
 		}
 		if err == nil {
 			keys[index], err = ReadPrivateKey(path)
@@ -84,7 +83,7 @@ func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
 // RemoveNextKeys durably undoes PrepareNextKeys. The caller must know that those keys cannot come into force.
 func (d *Directory) RemoveNextKeys() error {
 	for _, name := range keyFileNames {
-		if err := os.Remove(filepath.Join(d.Path, name+NextKeySuffix)); err != nil {
+		if err := removeNextKey(filepath.Join(d.Path, name)); err != nil {
 			return err
 		}
 	}
@@ -101,7 +100,7 @@ func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {
 			continue
 		}
 		if err == nil {
-			err = os.Rename(path+NextKeySuffix, path)
+			err = installNextKey(path)
 		}
 		if err != nil {
 			return installedCount, err
@@ -109,4 +108,74 @@ func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {
 		installedCount++
 	}
 	return installedCount, durablefile.Sync(d.Path)
+}
+
+// createNextKey generates the successor of the key at keyPath. If that is a symbolic link, so is the successor, and its
+// target is beside the key's. The target's name is random, so that it never replaces a key that the cluster has accepted.
+func createNextKey(keyPath string) error {
+	targetPath, err := durablefile.ResolveLink(keyPath)
+	if err != nil {
+		return err
+	}
+	_, content, err := generateKeyFile()
+	if err != nil {
+		return err
+	}
+	if targetPath == keyPath {
+		return replaceFile(keyPath+NextKeySuffix, content, secretFileMode)
+	}
+	nextTargetPath, err := filepath.Abs(targetPath + "." + rand.Text() + NextKeySuffix)
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(nextTargetPath, content, secretFileMode); err != nil {
+		return err
+	}
+	return os.Symlink(nextTargetPath, keyPath+NextKeySuffix)
+}
+
+// nextTargetPattern matches the targets that createNextKey writes.
+var nextTargetPattern = regexp.MustCompile(`\.[A-Z2-7]{26,}` + regexp.QuoteMeta(NextKeySuffix) + `$`)
+
+// removeNextKey undoes createNextKey. It keeps the target of a link that an operator has made.
+func removeNextKey(keyPath string) error {
+	nextPath := keyPath + NextKeySuffix
+	targetPath, err := durablefile.ResolveLink(nextPath)
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(nextPath); err != nil {
+		return err
+	}
+	if !nextTargetPattern.MatchString(targetPath) {
+		return nil
+	}
+	// A link without its target would fail the next rotation.
+	if err := durablefile.Sync(filepath.Dir(nextPath)); err != nil {
+		return err
+	}
+	if err := os.Remove(targetPath); err != nil {
+		return err
+	}
+	return durablefile.Sync(filepath.Dir(targetPath))
+}
+
+// installNextKey replaces the key at keyPath, or the target of that link, by its successor.
+func installNextKey(keyPath string) error {
+	targetPath, err := durablefile.ResolveLink(keyPath)
+	if err != nil {
+		return err
+	}
+	if targetPath == keyPath {
+		return os.Rename(keyPath+NextKeySuffix, keyPath)
+	}
+	// The successor may be on another file system, so it is copied.
+	content, err := readSecretFile(keyPath + NextKeySuffix)
+	if err != nil {
+		return err
+	}
+	if err := replaceFile(targetPath, content, secretFileMode); err != nil {
+		return err
+	}
+	return removeNextKey(keyPath)
 }

@@ -57,11 +57,20 @@ func TestNoFailedCallOfAKeyPreparationBlocksTheNext(t *testing.T) {
 }
 
 func TestNoFailedCallOfAKeyInstallationLosesAKeyOrIsIgnored(t *testing.T) {
+	sweepKeyInstallation(t, func(string) {})
+}
+
+func TestNoFailedCallOfAKeyInstallationLosesALinkedKey(t *testing.T) {
+	sweepKeyInstallation(t, func(path string) { linkToVolume(t, path, config.ReplicaKeyFileName) })
+}
+
+func sweepKeyInstallation(t *testing.T, changeDirectory func(path string)) {
 	const publicKeysName = "public-keys"
 	var next config.Member
 	syscallfault.SweepCalls(t, syscallfault.Case{
 		Prepare: func(path string) {
 			require.NoError(t, createMemberDirectory(path))
+			changeDirectory(path)
 			keys, err := (&config.Directory{Path: path}).PrepareNextKeys()
 			require.NoError(t, err)
 			next = config.Member{ReplicaKey: config.GetPublicKey(keys[0]), ClientKey: config.GetPublicKey(keys[1]), GatewayKey: config.GetPublicKey(keys[2])}

@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"gopkg.in/natefinch/lumberjack.v2"
+
+	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 const (
@@ -30,6 +32,10 @@ type logFile struct {
 
 // OpenLogFile returns a file that rotates by size, and keeps fileCount compressed predecessors.
 func OpenLogFile(path string, fileCount int) io.WriteCloser {
+	// A rotation renames the file, which would move a symbolic link and continue the log outside its volume.
+	if targetPath, err := durablefile.ResolveLink(path); err == nil {
+		path = targetPath
+	}
 	return &logFile{Logger: lumberjack.Logger{Filename: path, MaxSize: maxFileSizeMiB, MaxBackups: fileCount, Compress: true}}
 }
 

@@ -42,3 +42,14 @@ func TestUnsyncedContentIsNeverPublished(t *testing.T) {
 	require.ErrorContains(t, replaceText(path, "second", nil), "sync")
 	requireOnlyFile(t, path, "first")
 }
+
+func TestReplacementFollowsASymbolicLink(t *testing.T) {
+	linkPath := filepath.Join(t.TempDir(), "link")
+	targetPath := filepath.Join(t.TempDir(), "target")
+	require.NoError(t, os.Symlink(targetPath, linkPath))
+	require.ErrorContains(t, replaceText(linkPath, "first", nil), "is a link that cannot be followed")
+	require.NoError(t, replaceText(targetPath, "first", nil))
+	require.NoError(t, replaceText(linkPath, "second", nil))
+	requireOnlyFile(t, targetPath, "second")
+	requireOnlyFile(t, linkPath, "second")
+}
