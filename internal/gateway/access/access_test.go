@@ -19,7 +19,6 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/health"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -376,12 +375,27 @@ func TestExpiredSecretStaysInvalidAfterARestartWithAnEarlierClock(t *testing.T) 
 		})
 		synctest.Test(t, func(t *testing.T) {
 			restartAuthenticator(t)
-			checkRefusal := func(t testing.TB) { require.Equal(t, f.listTokenNames(f.secret), "-") }
-			if isKilled {
-				knownbug.ExpectFailure(t, "X970", checkRefusal)
-			} else {
-				checkRefusal(t)
-			}
+			require.Equal(t, f.listTokenNames(f.secret, initialSecret), "- gateway.token")
 		})
 	}
+}
+
+func TestExpiredSecretIsNeitherAcceptedNorRefusedUntilItsEndIsDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		nextSecret, err := f.RotateToken("treasury", time.Second)
+		require.NoError(t, err)
+		require.NoError(t, os.MkdirAll(filepath.Dir(f.getLearnedPath()), 0o700))
+		require.NoError(t, os.WriteFile(f.getLearnedPath(), nil, 0o600))
+		time.Sleep(2 * time.Second)
+		caller, err := f.AuthenticateSecret(t.Context(), f.secret)
+		require.ErrorIs(t, err, ErrTokensUnread)
+		require.Equal(t, caller, nil)
+		require.Equal(t, f.listTokenNames(nextSecret), "treasury")
+
+		require.NoError(t, os.Remove(f.getLearnedPath()))
+		caller, err = f.AuthenticateSecret(t.Context(), f.secret)
+		require.NoError(t, err)
+		require.Equal(t, caller, nil)
+	})
 }

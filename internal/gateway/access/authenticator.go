@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
@@ -41,6 +43,10 @@ type Authenticator struct {
 	loadTime atomic.Pointer[time.Time]
 	// recordError is the result of the latest recordRevocations.
 	recordError atomic.Pointer[error]
+	// recordedExpiries has the hashes that recordExpiry has made durable as its keys.
+	recordedExpiries sync.Map
+	// expiryWrites keeps a stalled disk from holding more than one thread for each hash.
+	expiryWrites singleflight.Group
 
 	reloadMutex sync.Mutex
 	// reloadEnded is closed by the running reload, and is nil without one.
@@ -185,10 +191,43 @@ func isTransient(err error) bool {
 func (a *Authenticator) findDefinition(ctx context.Context, hash config.Hex32, maxAge time.Duration) (*Definition, error) {
 	err := a.waitForReload(ctx, wallclock.GetMonotonicTime().Add(-maxAge))
 	definition := (*a.byHash.Load())[hash]
-	if err != nil || definition == nil || definition.hasExpired(hash) || a.Revocations.hasHash(hash) {
+	if err != nil || definition == nil {
 		return nil, err
 	}
-	return definition, nil
+	hasEnded := definition.hasExpired(hash) || a.Revocations.hasHash(hash)
+	switch {
+	case !hasEnded:
+		return definition, nil
+	case hash != definition.Hash:
+		return nil, a.recordExpiry(ctx, hash)
+	}
+	return nil, nil
+}
+
+// recordExpiry returns nil once the end of a secret's overlap is durable, or else ErrTokensUnread. The token file still
+// holds the secret, so without that record a restart with an earlier clock would undo the refusal.
+func (a *Authenticator) recordExpiry(ctx context.Context, hash config.Hex32) error {
+	if _, isRecorded := a.recordedExpiries.Load(hash); isRecorded {
+		return nil
+	}
+	hashes := []config.Hex32{hash}
+	a.Revocations.addHashes(hashes)
+	results := a.expiryWrites.DoChan(string(hash[:]), func() (any, error) {
+		err := writeRevocations(a.store.getLearnedPath(), hashes)
+		if err == nil {
+			a.recordedExpiries.Store(hash, true)
+		}
+		return nil, err
+	})
+	select {
+	case result := <-results:
+		if result.Err == nil {
+			return nil
+		}
+	case <-time.After(reloadTimeout):
+	case <-ctx.Done():
+	}
+	return fmt.Errorf("%w, and to record that this secret has expired", ErrTokensUnread)
 }
 
 // AuthenticateSecret returns the caller that holds secret, or nil. A new token is accepted at once.
