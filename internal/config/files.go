@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/support/textfile"
 )
 
 const (
@@ -33,7 +34,7 @@ func newInvalidFileError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidFile, fmt.Errorf(format, arguments...))
 }
 
-// readSmallFile does not report a broken link as a missing file, which a caller may take for defaults.
+// readSmallFile returns the decoded content of a text file. It does not report a broken link as a missing file, which a caller may take for defaults.
 func readSmallFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -49,7 +50,10 @@ func readSmallFile(path string) ([]byte, error) {
 	if len(content) > maxFileSize {
 		return nil, newInvalidFileError("%s is larger than %d bytes", path, maxFileSize)
 	}
-	return content, err
+	if err != nil {
+		return nil, err
+	}
+	return textfile.Decode(content)
 }
 
 // readVersionedFile checks format_version first, so that a newer file is not reported by its unknown keys.

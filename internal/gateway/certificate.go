@@ -1,12 +1,13 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/submitter"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/textfile"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -47,7 +49,7 @@ func newCertificateSource(settings config.GatewaySettings, getGatewayKey func() 
 }
 
 func (c *certificateSource) loadFiles() error {
-	chain, chainError := os.ReadFile(c.settings.TLSCertificate)
+	chain, chainError := textfile.Read(c.settings.TLSCertificate)
 	key, keyError := c.settings.ReadTLSKey()
 	certificate, err := tls.X509KeyPair(chain, key)
 	if err != nil {
@@ -72,20 +74,38 @@ func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Cer
 }
 
 func (c *certificateSource) reportValidity(loadError error) {
-	leaf, now := c.current.Load().Leaf, time.Now()
-	validity := fmt.Sprintf("gateway.tls_certificate is valid from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
-	var invalid error
-	renewal := loadError
-	switch {
-	case now.After(leaf.NotAfter):
-		invalid = fmt.Errorf("%s, so it has expired", validity)
-	case now.Before(leaf.NotBefore):
-		invalid = fmt.Errorf("%s, so it is not yet valid", validity)
-	case loadError == nil && leaf.NotAfter.Sub(now) < min(certificateWarningPeriod, leaf.NotAfter.Sub(leaf.NotBefore)/4):
-		renewal = fmt.Errorf("%s, so it expires soon", validity)
-	}
+	invalid, renewal := checkChainValidity(c.current.Load(), time.Now())
 	c.invalid.Report(invalid)
-	c.renewal.Report(renewal)
+	c.renewal.Report(cmp.Or(loadError, renewal))
+}
+
+// checkChainValidity describes the first certificate of chain that is invalid at now, and the first that expires soon.
+func checkChainValidity(chain *tls.Certificate, now time.Time) (invalid, renewal error) {
+	for index, encoded := range chain.Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			invalid = cmp.Or(invalid, fmt.Errorf("certificate %d in gateway.tls_certificate: %w", index+1, err))
+			continue
+		}
+		name := "gateway.tls_certificate"
+		if index > 0 {
+			if bytes.Equal(certificate.RawSubject, certificate.RawIssuer) {
+				continue // A caller uses its own copy of a root.
+			}
+			name = fmt.Sprintf("the intermediate certificate %q in %s", certificate.Subject, name)
+		}
+		validity := fmt.Sprintf("%s is valid from %s to %s", name, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
+		warningPeriod := min(certificateWarningPeriod, certificate.NotAfter.Sub(certificate.NotBefore)/4)
+		switch {
+		case now.After(certificate.NotAfter):
+			invalid = cmp.Or(invalid, fmt.Errorf("%s, so it has expired", validity))
+		case now.Before(certificate.NotBefore):
+			invalid = cmp.Or(invalid, fmt.Errorf("%s, so it is not yet valid", validity))
+		case certificate.NotAfter.Sub(now) < warningPeriod:
+			renewal = cmp.Or(renewal, fmt.Errorf("%s, so it expires soon", validity))
+		}
+	}
+	return invalid, renewal
 }
 
 // followFiles reloads the certificate until ctx ends. It keeps the last one that loaded.

@@ -19,6 +19,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/support/textfile"
 )
 
 const (
@@ -99,7 +100,7 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 		secret, err := s.Directory.ReadGatewayToken()
 		return &Definition{Name: name, Scopes: grantableScopes, Hash: hashSecret(secret), file: file}, err
 	}
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("token %s: %w", name, err)
 	}
@@ -223,7 +224,7 @@ func (s Store) readHashes(name, path string) ([]config.Hex32, error) {
 		}
 		return definition.listHashes(), nil
 	}
-	content, err := os.ReadFile(path)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/textfile"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -105,7 +105,7 @@ func GetDialAddress(listenAddress, hostName string) string {
 }
 
 func newTLSConfig(certificatePath string) (*tls.Config, error) {
-	certificate, err := os.ReadFile(certificatePath)
+	certificate, err := textfile.Read(certificatePath)
 	if err != nil {
 		return nil, err
 	}
