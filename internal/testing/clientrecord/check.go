@@ -1,0 +1,154 @@
+package clientrecord
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// Result is the verdict on a record.
+type Result struct {
+	// CaseCounts has, for the name of each promise, the number of cases in the record that tested it.
+	CaseCounts map[string]int
+	// Violations has, for the name of each broken promise, a description of each case that broke it.
+	Violations map[string][]string
+}
+
+// checker holds a record and its indexes.
+type checker struct {
+	*Record
+	observations
+	// executions holds the entries of the history that use up their identifiers, except cancellations.
+	executions           []*Entry
+	executionsByContent  map[contentKey]*Entry
+	attemptsByContent    map[contentKey][]*attempt
+	attemptsByIdentifier map[string][]*attempt
+	absencesByIdentifier map[string][]*Exchange
+	// dayProofTimes has for each day the earliest time at which a response showed that it had begun, and dayOpenTimes
+	// the latest time at which it cannot have closed yet.
+	dayProofTimes, dayOpenTimes map[int]time.Duration
+
+	promise string
+	result  Result
+}
+
+// Check compares record with every promise.
+func Check(record *Record) Result {
+	c := &checker{Record: record, promise: PromiseValidResponses, result: Result{CaseCounts: map[string]int{}, Violations: map[string][]string{}}}
+	for _, exchange := range record.Exchanges {
+		err := c.addExchange(exchange)
+		c.checkCase(err == nil, "%v: %v", err, exchange)
+	}
+	c.buildIndexes()
+	c.boundDays()
+	for _, promise := range promises {
+		c.promise = promise.name
+		promise.check(c)
+	}
+	return c.result
+}
+
+// checkCase counts one case of the current promise, and reports it unless the promise holds.
+func (c *checker) checkCase(holds bool, format string, arguments ...any) {
+	c.result.CaseCounts[c.promise]++
+	if !holds {
+		c.result.Violations[c.promise] = append(c.result.Violations[c.promise], fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *checker) buildIndexes() {
+	c.attemptsByContent = map[contentKey][]*attempt{}
+	c.attemptsByIdentifier = map[string][]*attempt{}
+	for _, current := range c.attempts {
+		key := current.payment.getContentKey()
+		c.attemptsByContent[key] = append(c.attemptsByContent[key], current)
+		for _, identifier := range current.payment.listIdentifiers() {
+			c.attemptsByIdentifier[identifier] = append(c.attemptsByIdentifier[identifier], current)
+		}
+	}
+	c.absencesByIdentifier = map[string][]*Exchange{}
+	for _, current := range c.lookups {
+		if current.isFinalAbsence {
+			c.absencesByIdentifier[current.identifier] = append(c.absencesByIdentifier[current.identifier], current.Exchange)
+		}
+	}
+	c.executionsByContent = map[contentKey]*Entry{}
+	ignoredReasons := []string{reasonCancelled, reasonFutureDate, reasonExpiredDate, reasonDuplicateID, "return_exceeds_original"}
+	for index := range c.History {
+		entry := &c.History[index]
+		if !slices.Contains(ignoredReasons, entry.Reason) {
+			c.executions = append(c.executions, entry)
+			c.executionsByContent[entry.getContentKey()] = entry
+		}
+	}
+}
+
+// boundDays derives the days from the record alone, so that no promise depends on the clocks of the replicas.
+func (c *checker) boundDays() {
+	c.dayProofTimes = map[int]time.Duration{}
+	for _, current := range c.attempts {
+		day := parseDay(current.outcome.BusinessDay)
+		earliest, isKnown := c.dayProofTimes[day]
+		if !isKnown || current.ResponseTime < earliest {
+			c.dayProofTimes[day] = current.ResponseTime
+		}
+	}
+	c.dayOpenTimes = map[int]time.Duration{}
+	for _, entry := range c.executions {
+		var deliveryTimes []time.Duration
+		for _, current := range c.attemptsByContent[entry.getContentKey()] {
+			deliveryTimes = append(deliveryTimes, current.DeliveryTime)
+		}
+		if len(deliveryTimes) > 0 {
+			day := parseDay(entry.BusinessDay)
+			c.dayOpenTimes[day] = max(c.dayOpenTimes[day], slices.Min(deliveryTimes))
+		}
+	}
+}
+
+// getEarliestDay returns a lower bound of the ledger's business day at instant.
+func (c *checker) getEarliestDay(instant time.Duration) int {
+	earliestDay := 0
+	for day, proofTime := range c.dayProofTimes {
+		if proofTime <= instant {
+			earliestDay = max(earliestDay, day)
+		}
+	}
+	return earliestDay
+}
+
+// getLatestDay returns an upper bound of the ledger's business day at instant.
+func (c *checker) getLatestDay(instant time.Duration) int {
+	latestDay := math.MaxInt32
+	for day, openTime := range c.dayOpenTimes {
+		if openTime >= instant {
+			latestDay = min(latestDay, day)
+		}
+	}
+	return latestDay
+}
+
+// isHeld reports whether entry still holds its identifiers on day.
+func (c *checker) isHeld(entry *Entry, day int) bool {
+	return entry.Date == "" || day <= parseDay(entry.BusinessDay)+c.WindowDays
+}
+
+// isFenced reports whether the response to fence promises that request has no effect from then on. Without a fencing
+// token, that promise needs every gateway to be upgraded.
+func (c *checker) isFenced(request, fence *Exchange) bool {
+	isCovered := request.hasFencingToken() || fence.DeliveryTime >= c.UpgradeTime
+	return isCovered && request.SendTime < fence.SendTime
+}
+
+// forbidsExecution reports whether the 404 or 409 of fence promises that request did not cause entry.
+func (c *checker) forbidsExecution(fence, request *Exchange, entry *Entry) bool {
+	// A 404 fences a request without a token for one duplicate window.
+	isLimited := fence.Status == http.StatusNotFound && !request.hasFencingToken()
+	if isLimited && parseDay(entry.BusinessDay) > c.getEarliestDay(fence.DeliveryTime)+c.WindowDays {
+		return false
+	}
+	// A response from after the expiry of entry says nothing about entry.
+	return c.isFenced(request, fence) && c.isHeld(entry, c.getLatestDay(fence.ResponseTime))
+}

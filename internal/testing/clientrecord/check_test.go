@@ -1,0 +1,172 @@
+package clientrecord
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// script builds a record in which no two exchanges overlap.
+type script struct {
+	Record
+	t   *testing.T
+	now time.Duration
+	day int
+}
+
+func newScriptPayment(id string) Payment {
+	return Payment{ID: id, Reference: id, Debtor: "debtor", Creditor: "creditor", Amount: "0.01"}
+}
+
+func (s *script) encodeJSON(value any) string {
+	encoded, err := json.Marshal(value)
+	require.NoError(s.t, err)
+	return string(encoded)
+}
+
+// sendRequest returns a request that the proxy holds until deliverRequest. header alternates names and values.
+func (s *script) sendRequest(method, url string, body any, header ...string) *Exchange {
+	s.now++
+	exchange := &Exchange{SendTime: s.now, Method: method, URL: url, RequestHeader: http.Header{}, RequestBody: s.encodeJSON(body)}
+	for field := range slices.Chunk(header, 2) {
+		exchange.RequestHeader.Set(field[0], field[1])
+	}
+	return exchange
+}
+
+func (s *script) deliverRequest(exchange *Exchange, status int, response any) {
+	exchange.DeliveryTime = s.now + 1
+	s.now += 2
+	exchange.ResponseTime = s.now
+	exchange.Status = status
+	exchange.ResponseBody = s.encodeJSON(response)
+	s.Exchanges = append(s.Exchanges, exchange)
+}
+
+func (s *script) sendPayment(row Payment, header ...string) *Exchange {
+	return s.sendRequest(http.MethodPost, "/v1/payments", row, header...)
+}
+
+// settlePayment appends row to the history, and returns its entry.
+func (s *script) settlePayment(row Payment) Entry {
+	entry := Entry{row, Outcome{Position: Position{Sequence: uint64(len(s.History) + 1)}, Status: statusSettled, BusinessDay: formatDay(s.day)}}
+	s.History = append(s.History, entry)
+	s.ClosingBalances[row.Debtor]--
+	s.ClosingBalances[row.Creditor]++
+	return entry
+}
+
+func (s *script) completePayment(row Payment) {
+	s.deliverRequest(s.sendPayment(row), http.StatusOK, s.settlePayment(row))
+}
+
+func (s *script) refusePayment(row Payment, reason string) {
+	s.deliverRequest(s.sendPayment(row), http.StatusConflict, Entry{row, Outcome{Status: statusRejected, Reason: reason}})
+}
+
+func (s *script) reportAbsence(url string) {
+	s.deliverRequest(s.sendRequest(http.MethodGet, url, nil), http.StatusNotFound, map[string]string{"code": codeNotFound})
+}
+
+// advanceDays also makes a payment, from which the checker learns the day.
+func (s *script) advanceDays(dayCount int) {
+	s.day += dayCount
+	s.completePayment(newScriptPayment(formatDay(s.day)))
+}
+
+func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
+	row := newScriptPayment("a")
+	// payLateCopy holds a request with header across a lookup at url and dayCount closes.
+	payLateCopy := func(url string, dayCount int, header ...string) func(*script) {
+		return func(s *script) {
+			held := s.sendPayment(row, header...)
+			s.reportAbsence(url)
+			s.advanceDays(dayCount)
+			s.deliverRequest(held, http.StatusOK, s.settlePayment(row))
+		}
+	}
+	readAfterLateChange := func(readStatus string) func(*script) {
+		return func(s *script) {
+			held := s.sendRequest(http.MethodPut, "/v1/accounts/x/status", Outcome{Status: "open"})
+			s.deliverRequest(s.sendRequest(http.MethodPut, "/v1/accounts/x/status", Outcome{Status: "blocked"}), http.StatusOK, nil)
+			s.deliverRequest(held, 0, nil)
+			s.deliverRequest(s.sendRequest(http.MethodGet, "/v1/accounts/x", nil), http.StatusOK, Outcome{Status: readStatus})
+		}
+	}
+	cases := []struct {
+		name, expected string
+		buildRecord    func(*script)
+	}{
+		{"new submission after a 404", "", func(s *script) {
+			held := s.sendPayment(row)
+			s.reportAbsence("/v1/payments/a")
+			s.deliverRequest(held, 0, nil)
+			s.completePayment(row)
+		}},
+		{"late copy on the last day of the window", PromiseFinalAbsence, payLateCopy("/v1/payments?id=a", windowDays)},
+		{"late copy after the window", "", payLateCopy("/v1/payments/a", windowDays+1)},
+		{"late copy with a token after the window", PromiseFinalAbsence, payLateCopy("/v1/payments/a", windowDays+1, fenceHeader, "0.1")},
+		{"late copy after a lookup without a fence", "", payLateCopy("/v1/payments/a?fence=false", 1)},
+		{"late copy after a 409 and the window", PromiseFinalRefusal, func(s *script) {
+			held := s.sendPayment(row)
+			s.refusePayment(row, "unknown_original")
+			s.advanceDays(windowDays + 1)
+			s.deliverRequest(held, http.StatusOK, s.settlePayment(row))
+		}},
+		{"payment after its cancellation", PromiseFinalCancellation, func(s *script) {
+			cancelled := Outcome{Position: Position{Sequence: 1, Index: 1}, Status: statusRejected, Reason: reasonCancelled}
+			s.deliverRequest(s.sendRequest(http.MethodPost, "/v1/cancellations", row), http.StatusOK, Entry{row, cancelled})
+			s.completePayment(row)
+		}},
+		{"ignored late status change", "", readAfterLateChange("blocked")},
+		{"executed late status change", PromiseStatusOrder, readAfterLateChange("open")},
+		{"second execution", PromiseExecutedOnce, func(s *script) {
+			s.settlePayment(row)
+			s.completePayment(row)
+		}},
+		{"execution despite a 412", PromiseRequested, func(s *script) {
+			s.deliverRequest(s.sendPayment(row), http.StatusPreconditionFailed, nil)
+			s.settlePayment(row)
+		}},
+		{"lost payment", PromiseTrueOutcomes, func(s *script) {
+			s.deliverRequest(s.sendPayment(row), http.StatusOK, Entry{row, Outcome{Position: Position{Sequence: 9}, Status: statusSettled}})
+		}},
+		{"two first outcomes", PromiseOneFirstOutcome, func(s *script) {
+			entry := s.settlePayment(row)
+			s.deliverRequest(s.sendPayment(row), http.StatusOK, entry)
+			s.deliverRequest(s.sendPayment(row), http.StatusOK, entry)
+		}},
+		{"duplicate of nothing", PromiseTrueRefusals, func(s *script) { s.refusePayment(row, reasonDuplicateID) }},
+		{"future date without a date", PromiseTrueRefusals, func(s *script) { s.refusePayment(row, reasonFutureDate) }},
+		{"404 of a settled payment", PromiseFinalAbsence + " " + PromiseTrueAbsence, func(s *script) {
+			s.completePayment(row)
+			s.reportAbsence("/v1/payments/a")
+		}},
+		{"reversed batch", PromiseBatchOrder, func(s *script) {
+			rows := []Payment{row, newScriptPayment("b")}
+			s.deliverRequest(s.sendRequest(http.MethodPost, "/v1/payment-batches", map[string]any{"payments": rows}, batchSequenceHeader, "0"), 0, nil)
+			s.settlePayment(rows[1])
+			s.settlePayment(rows[0])
+		}},
+		{"settlement outside the history", PromiseBalances, func(s *script) { s.ClosingBalances[row.Debtor]-- }},
+		{"internal error", PromiseValidResponses, func(s *script) { s.deliverRequest(s.sendPayment(row), http.StatusInternalServerError, nil) }},
+	}
+	for _, current := range cases {
+		t.Run(current.name, func(t *testing.T) {
+			s := &script{t: t, day: parseDay("2027-01-08")}
+			s.WindowDays = windowDays
+			s.OpeningBalances = map[string]int64{row.Debtor: 100, row.Creditor: 0}
+			s.ClosingBalances = maps.Clone(s.OpeningBalances)
+			s.advanceDays(1)
+			current.buildRecord(s)
+			brokenPromises := slices.Sorted(maps.Keys(Check(&s.Record).Violations))
+			require.Equal(t, strings.Join(brokenPromises, " "), current.expected)
+		})
+	}
+}
