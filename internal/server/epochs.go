@@ -19,6 +19,7 @@ func (s *server) enterEpoch(epochs *protocol.Epochs) {
 	s.epochs.Store(epochs)
 	s.monitor.SetWindow(getMonitorWindow(epochs))
 	s.transport.EnterEpoch(epochs)
+	s.restrictClients(epochs.Latest().Version)
 	s.frontend.EnterEpoch(epochs)
 }
 

@@ -51,6 +51,7 @@ func (s *server) reportStatusConditions(status *admin.Status) {
 	s.reportApplicationFailures()
 	s.Health.Register("file_limit_low", health.Warning, 0).Report(listener.CheckFileLimit(s.epochs.Load()))
 	s.Health.Register("bbr_unavailable", health.Warning, 0).Report(s.transport.CheckCongestionControl())
+	s.Health.Register("client_outdated", health.Warning, 0).Report(s.checkOwnClients())
 	for _, condition := range statusConditions {
 		s.Health.Register(condition.name, condition.severity, condition.delay).Report(condition.check(status))
 	}

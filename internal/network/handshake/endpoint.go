@@ -144,7 +144,7 @@ func (e *Endpoint) acceptConnection(ctx context.Context, tcp *net.TCPConn, isKey
 		err = fmt.Errorf("the caller has key %x: %w", connection.RemoteKey(), ErrUnknownKey)
 	}
 	if outdated, isOutdated := errors.AsType[*OutdatedError](err); isOutdated {
-		sendRefusal(connection, outdated)
+		SendRefusal(connection, outdated)
 	}
 	connection.Close()
 	return nil, nil, err

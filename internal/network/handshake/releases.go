@@ -37,9 +37,17 @@ func checkRelease(wireVersion int, protocolVersion protocol.Version) error {
 	return nil
 }
 
-// sendRefusal tells an outdated dialer why it is refused. Wire version 3 has no message for that, but its decoder
+// FindOutdatedRelease returns nil if the sender of hello, a result of ReadHello, can read protocol version 5.
+func FindOutdatedRelease(hello *Hello) *OutdatedError {
+	if hello.MaxWireVersion > protocol.MinWireVersion {
+		return nil
+	}
+	return &OutdatedError{Release: oldestRelease, RequiredRelease: "v0.5.0"}
+}
+
+// SendRefusal tells an outdated dialer why it is refused. Wire version 3 has no message for that, but its decoder
 // rejects a Hello whose Build has spaces, and the dialer logs that Build as the cause.
-func sendRefusal(connection *link.Connection, outdated *OutdatedError) {
+func SendRefusal(connection *link.Connection, outdated *OutdatedError) {
 	reason := fmt.Sprintf("refused: this program is viewsync %s, expected %s or later; upgrade it", outdated.Release, outdated.RequiredRelease)
 	connection.Send(protocol.Encode(&Hello{Software: Software{Build: reason}}))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
@@ -29,6 +30,8 @@ type connection struct {
 	link   *link.Connection
 	key    protocol.KeyID
 	member *member
+	// outdated names the client's release if RefuseOutdatedClients applies to it, and is nil otherwise.
+	outdated *handshake.OutdatedError
 
 	// epoch belongs to the reading goroutine. It is the latest of which the client has the proof.
 	epoch protocol.Epoch
@@ -80,9 +83,9 @@ func (c *connection) getRefusedAttempt(stream uint32) (attempt uint32, wasRefuse
 func (f *Frontend) serveConnection(ctx context.Context, c *connection) {
 	current := f.membership.Load()
 	c.member = current.members[current.epochs.Latest().ClientKeys[c.key].Member]
-	if !c.member.addConnection(c) {
-		f.Counters.RejectedConnections.Add(1)
-		c.link.Abort()
+	err := c.member.addConnection(c, &f.refusesOutdatedClients)
+	if err != nil {
+		f.refuseConnection(c, err)
 		return
 	}
 	defer c.member.removeConnection(c)
@@ -94,7 +97,6 @@ func (f *Frontend) serveConnection(ctx context.Context, c *connection) {
 	hello.IsKeyKnown = true
 	c.send(protocol.Encode(hello))
 
-	var err error
 	for err == nil {
 		c.sendNewProofs(f.getEpochs())
 		err = f.serveFrame(ctx, c, clientapi.MaxUnannouncedSize)

@@ -69,6 +69,8 @@ type Frontend struct {
 	membership atomic.Pointer[membership]
 	admission  *admission
 	router     *router
+	// refusesOutdatedClients is set by RefuseOutdatedClients, and never cleared.
+	refusesOutdatedClients atomic.Bool
 	// goroutines holds every goroutine but those of the acceptor.
 	goroutines sync.WaitGroup
 }
@@ -106,8 +108,9 @@ func (f *Frontend) Run(ctx context.Context, clientListener listener.TCPSource) {
 			if err != nil {
 				f.Counters.RejectedConnections.Add(1)
 			} else if authenticated != nil {
+				accepted := &connection{link: authenticated, key: key, epoch: hello.Epoch, outdated: handshake.FindOutdatedRelease(hello)}
 				// A new goroutine does not keep the large stack of the handshake.
-				f.goroutines.Go(func() { f.serveConnection(ctx, &connection{link: authenticated, key: key, epoch: hello.Epoch}) })
+				f.goroutines.Go(func() { f.serveConnection(ctx, accepted) })
 			}
 			return nil
 		},

@@ -38,6 +38,13 @@ func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster
 
 func dialWithKey(t *testing.T, cluster *frontendtest.Cluster, key ed25519.PrivateKey) *rawClient {
 	t.Helper()
+	c, _ := dialWithSoftware(t, cluster, key, handshake.GetOwnSoftware()) // Some tests expect a refusal.
+	return c
+}
+
+// dialWithSoftware also returns the error of the exchange of hellos.
+func dialWithSoftware(t *testing.T, cluster *frontendtest.Cluster, key ed25519.PrivateKey, software handshake.Software) (*rawClient, error) {
+	t.Helper()
 	c := &rawClient{t: t, committee: cluster.Config.ToProtocol(), signer: signing.NewPrivateKey([32]byte(key.Seed()))}
 	endpoint, err := handshake.NewEndpoint(handshake.Config{
 		Service: handshake.ClientService, PrivateKey: key, GetEpochs: func() *protocol.Epochs { return protocol.NewEpochs(c.committee) },
@@ -50,9 +57,11 @@ func dialWithKey(t *testing.T, cluster *frontendtest.Cluster, key ed25519.Privat
 	c.Connection, err = endpoint.AuthenticateReplica(t.Context(), tcp.(*net.TCPConn), 0)
 	require.NoError(t, err)
 	c.SetQueueLimit(1 << 30)
-	_, _ = handshake.ExchangeHellos(t.Context(), c.Connection, endpoint.NewHello()) // Some tests expect a refusal.
 	t.Cleanup(c.Close)
-	return c
+	hello := endpoint.NewHello()
+	hello.Software = software
+	_, err = handshake.ExchangeHellos(t.Context(), c.Connection, hello)
+	return c, err
 }
 
 func dialAsMember(t *testing.T, cluster *frontendtest.Cluster, member int) *rawClient {

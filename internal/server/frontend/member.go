@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"errors"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -28,6 +30,8 @@ const (
 	archiveQueryLimit = 32
 )
 
+var errConnectionRefused = errors.New("the member is at its connection limit, or the key was retired during the handshake")
+
 // member holds the budgets of one member.
 type member struct {
 	counters *Counters
@@ -35,6 +39,8 @@ type member struct {
 	readSize *semaphore.Weighted
 	// Queries that need the archive have their own queue, so a stalled archive delays no other query.
 	queries, archiveQueries *queryQueue
+	// outdatedClient is the result of Frontend.GetOutdatedClient.
+	outdatedClient atomic.Pointer[OutdatedClient]
 
 	mutex           sync.Mutex
 	committee       *protocol.Committee
@@ -70,16 +76,19 @@ func (m *member) enterEpoch(committee *protocol.Committee, connectionLimit int) 
 	}
 }
 
-// addConnection reports false at the member's limit, or if the key was retired during the handshake.
-func (m *member) addConnection(c *connection) bool {
+// addConnection returns errConnectionRefused or c.outdated if it does not add c.
+func (m *member) addConnection(c *connection, refusesOutdatedClients *atomic.Bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.connections) >= m.connectionLimit || m.committee.ClientKeys[c.key].IsRetired {
-		return false
+		return errConnectionRefused
+	}
+	if c.outdated != nil && refusesOutdatedClients.Load() {
+		return c.outdated
 	}
 	m.connections[c] = struct{}{}
 	m.counters.Connections.Add(1)
-	return true
+	return nil
 }
 
 func (m *member) removeConnection(c *connection) {
