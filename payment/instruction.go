@@ -19,6 +19,9 @@
 //	read version    kind
 //	sequenced status kind, sequence (8 bytes), set status
 //	other transfer  0x40 plus purpose, the original of a return, transfer
+//	cancellation    kind, transfer of any purpose
+//	refusal         kind, the fields of a Refusal
+//	find liquidity  kind, funding or defunding
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
 package payment
@@ -53,7 +56,14 @@ const (
 	KindReadVersion
 	// sequencedStatusTag precedes the sequence of a KindSetStatus.
 	sequencedStatusTag
+	// cancellationTag precedes a KindTransfer. It and the following kinds exist from protocol version 5.
+	cancellationTag
+	KindRefusal
+	KindFindLiquidity
 )
+
+// IsRecordable reports whether an instruction of this kind is a Record if its result satisfies IsRecorded.
+func (kind Kind) IsRecordable() bool { return kind == KindTransfer || kind == KindRefusal }
 
 // ErrMalformed means that bytes are not a valid instruction or result.
 var ErrMalformed = errors.New("malformed payment instruction or result")
@@ -120,6 +130,13 @@ func AppendReadPredecessor(buffer []byte, first uint16) []byte {
 // reason is ReasonMalformed.
 func AppendReadVersion(buffer []byte) []byte { return append(buffer, byte(KindReadVersion)) }
 
+// AppendFindLiquidity appends an instruction that reads the outcome of an encoded funding or defunding that
+// another member executed as the settlement agent. See Result.GetFirstOutcome. The reason is ReasonExpiredDate if
+// the ledger may have dropped that outcome, and ReasonNone if there is none.
+func AppendFindLiquidity(buffer, transfer []byte) []byte {
+	return append(append(buffer, byte(KindFindLiquidity)), transfer...)
+}
+
 // Instruction is a decoded instruction. Its slices point into the encoded bytes or into the
 // Instruction itself, so they are valid until the next Decode, also in a copy.
 type Instruction struct {
@@ -139,7 +156,7 @@ type Fields struct {
 	Key uint16
 	// Member is the argument of KindReadPredecessor.
 	Member uint16
-	// Date is the date of a transfer, or the argument of KindReadPartition, KindReadDay or KindQueryDay.
+	// Date is the date of a transfer or refusal, or the argument of KindReadPartition, KindReadDay or KindQueryDay.
 	Date Date
 	// Purpose is that of a transfer.
 	Purpose Purpose
@@ -147,6 +164,8 @@ type Fields struct {
 	Status AccountStatus
 	// HasCreditorMember is set in a transfer that names CreditorMember.
 	HasCreditorMember bool
+	// IsCancellation marks the cancellation of the transfer that the other fields describe.
+	IsCancellation bool
 	// Account is the debtor of a transfer, or the account to open or read.
 	Account []byte
 
@@ -167,6 +186,9 @@ type Fields struct {
 	OriginalAmount int64
 	original       []byte
 
+	// refusal is set in KindRefusal. See CopyRefusal.
+	refusal *Refusal
+
 	// Sequence is the argument of KindFindDay, or of a KindSetStatus whose Version is 4.
 	Sequence uint64
 
@@ -175,8 +197,8 @@ type Fields struct {
 	Announcement []byte
 }
 
-// Decode replaces instruction with the one in data, without allocating. If data
-// is invalid, it returns ErrMalformed and Kind is zero.
+// Decode replaces instruction with the one in data, as the ledger executes it. It allocates only for a refusal.
+// If data is invalid, it returns ErrMalformed and Kind is zero.
 func (instruction *Instruction) Decode(data []byte) error {
 	instruction.Fields = Fields{}
 	if len(data) == 0 {
@@ -186,7 +208,7 @@ func (instruction *Instruction) Decode(data []byte) error {
 	switch {
 	case kind >= transferTag:
 		kind, isValid = KindTransfer, instruction.decodeTransfer(data)
-	case kind > purposeTag && kind <= purposeTag+Kind(PurposeReturn):
+	case isPurposeTag(data[0]):
 		kind, isValid = KindTransfer, instruction.decodeWithPurpose(data)
 	case kind == KindTransfer:
 		version, isValid = 1, instruction.decodeVersion1Transfer(data)
@@ -210,6 +232,13 @@ func (instruction *Instruction) Decode(data []byte) error {
 		instruction.Sequence, kind, version, isValid = binary.LittleEndian.Uint64(data[1:]), KindSetStatus, 4, instruction.decodeSetStatus(data[9:])
 	case kind == KindReadVersion && len(data) == 1:
 		version, isValid = 4, true
+	case kind == cancellationTag:
+		kind, version, isValid = KindTransfer, CancellationVersion, instruction.decodeAnyPurpose(data[1:])
+		instruction.IsCancellation = isValid
+	case kind == KindRefusal:
+		version, isValid = CancellationVersion, instruction.decodeRefusal(data[1:])
+	case kind == KindFindLiquidity:
+		version, isValid = CancellationVersion, instruction.decodeAnyPurpose(data[1:]) && instruction.Purpose.IsLiquidity()
 	case kind == KindFindDay && len(data) == 9:
 		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true
 	case (kind == KindReadPartition || kind == KindReadDay || kind == KindQueryDay) && len(data) == 3:
@@ -220,4 +249,18 @@ func (instruction *Instruction) Decode(data []byte) error {
 	}
 	instruction.Kind, instruction.Version = kind, version
 	return nil
+}
+
+// Interpret is Decode for every reader but the ledger. It also recognizes the transfers that stand for a
+// cancellation or a refusal before CancellationVersion.
+func (instruction *Instruction) Interpret(data []byte) error {
+	err := instruction.Decode(data)
+	switch {
+	case instruction.Kind != KindTransfer || instruction.Amount > 0:
+	case instruction.Amount == 0:
+		instruction.interpretVersion4Refusal(data)
+	default:
+		instruction.interpretVersion4Cancellation()
+	}
+	return err
 }

@@ -97,6 +97,8 @@ func FuzzInstruction(f *testing.F) {
 	transfer, _ := AppendTransfer(nil, sampleTransfer)
 	f.Add(transfer)
 	f.Add(transfer[:14])
+	f.Add(append([]byte{byte(cancellationTag)}, transfer...))
+	f.Add([]byte("\x12\x00\x00\x00\x00p-1"))
 	f.Add([]byte("\x02alice"))
 	f.Add([]byte("\x03alice"))
 	f.Fuzz(requireCanonicalOrMalformed)
@@ -113,6 +115,14 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 		if encoded, err = AppendTransfer(nil, transfer); instruction.Version == 1 {
 			encoded, err = AppendVersion1Transfer(nil, transfer)
 		}
+		if instruction.IsCancellation {
+			encoded, err = AppendCancellation(nil, encoded, CancellationVersion)
+		}
+	case KindFindLiquidity:
+		requireCanonicalOrMalformed(t, data[1:])
+		return
+	case KindRefusal:
+		encoded, err = AppendRefusal(nil, instruction.CopyRefusal(), CancellationVersion)
 	case KindClaim:
 		encoded = AppendClaim(nil, instruction.Generation, instruction.Announcement)
 	case KindReadPayer:

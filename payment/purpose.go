@@ -41,6 +41,11 @@ func (purpose Purpose) String() string {
 	return purposeNames[purpose]
 }
 
+// IsLiquidity reports whether purpose is PurposeFunding or PurposeDefunding.
+func (purpose Purpose) IsLiquidity() bool {
+	return purpose == PurposeFunding || purpose == PurposeDefunding
+}
+
 // ParsePurpose is the inverse of Purpose.String. Empty text is PurposePayment.
 func ParsePurpose(name string) (Purpose, error) {
 	if index := slices.Index(purposeNames[:], cmp.Or(name, purposeNames[PurposePayment])); index >= 0 {
@@ -112,6 +117,19 @@ func (transfer *Transfer) appendPurpose(buffer []byte) []byte {
 	buffer = order.AppendUint64(order.AppendUint16(buffer, uint16(original.Member)), uint64(original.Amount))
 	buffer = append(buffer, byte(len(original.ID)), byte(len(original.ReturnReason)))
 	return append(append(buffer, original.ID...), original.ReturnReason...)
+}
+
+func isPurposeTag(tag byte) bool { return tag > purposeTag && tag <= purposeTag+byte(PurposeReturn) }
+
+// decodeAnyPurpose decodes a result of AppendTransfer.
+func (instruction *Instruction) decodeAnyPurpose(data []byte) bool {
+	switch {
+	case len(data) == 0:
+		return false
+	case isPurposeTag(data[0]):
+		return instruction.decodeWithPurpose(data)
+	}
+	return data[0] >= transferTag && instruction.decodeTransfer(data)
 }
 
 func (instruction *Instruction) decodeWithPurpose(data []byte) bool {

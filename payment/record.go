@@ -2,7 +2,7 @@ package payment
 
 import "encoding/binary"
 
-// Record is an executed transfer whose result satisfies IsRecorded. The ledger keeps, for each member
+// Record is an executed transfer or refusal whose result satisfies IsRecorded. The ledger keeps, for each member
 // and partition, the number of records and the SHA-256 hash of their concatenated encodings in order
 // of execution. A copy of an index with that count and hash is complete and unaltered.
 type Record struct {

@@ -66,6 +66,8 @@ const (
 	ReasonUnknownOriginal
 	// ReasonAmbiguousOriginal comes from a gateway: the member has received several payments that match.
 	ReasonAmbiguousOriginal
+	// ReasonCancelled means that the member cancelled the payment before it executed.
+	ReasonCancelled
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
@@ -105,6 +107,7 @@ var reasonNames = [...]string{
 	ReasonReturnExceedsOriginal:  "return_exceeds_original",
 	ReasonUnknownOriginal:        "unknown_original",
 	ReasonAmbiguousOriginal:      "ambiguous_original",
+	ReasonCancelled:              "cancelled",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.

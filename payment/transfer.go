@@ -254,7 +254,7 @@ func (instruction *Instruction) CopyTransfer() Transfer {
 
 // HasSameContent reports whether two encoded transfers are the same payment: all their fields are
 // equal, whatever the spelling of an IBAN or of the ID. If either has the layout of version 1, only the
-// fields of version 1 count.
+// fields of version 1 count. A cancellation has the content of its payment.
 func HasSameContent(first, second []byte) bool {
 	if bytes.Equal(first, second) {
 		return true
@@ -263,7 +263,7 @@ func HasSameContent(first, second []byte) bool {
 	var transfers [2]Transfer
 	hasVersion1 := false
 	for index, data := range [...][]byte{first, second} {
-		if instruction.Decode(data) != nil || instruction.Kind != KindTransfer {
+		if instruction.Interpret(data) != nil || instruction.Kind != KindTransfer {
 			return false
 		}
 		transfers[index] = instruction.CopyTransfer()

@@ -29,11 +29,13 @@ const (
 	Version3 Version = 3
 	// Version4 changes only execution rules. Release v0.4.0 fixed them.
 	Version4 Version = 4
+	// Version5 adds cancellations and refusal records. It is not released, so its rules may change.
+	Version5 Version = 5
 )
 
 // MaxVersion is the highest version that this build supports. Only tests of rolling upgrades change it,
 // at the start of a process.
-var MaxVersion = Version4
+var MaxVersion = Version5
 
 // Epoch numbers the committees of a cluster from 0.
 type Epoch uint32

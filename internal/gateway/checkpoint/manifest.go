@@ -124,6 +124,6 @@ func (s *Service) readManifest(ctx context.Context, hash protocol.Hash) (m manif
 			snapshot.RestoreKey = key
 		}
 	}
-	m.isSigned, err = s.verifySignature(ctx, hash, key)
+	err = s.verifySignature(ctx, hash, key, &m)
 	return m, err
 }

@@ -50,6 +50,7 @@ func Open(ctx context.Context, directory string, identity Identity, maxOpenFiles
 		options: recordstore.NewOptions(listKeys, maxOpenFiles),
 	}
 	o.options.Purpose = "outbox"
+	o.options.ListAddedKeys = listSubjectKeys
 	for _, applyOption := range options {
 		applyOption(o)
 	}

@@ -1,4 +1,5 @@
-// Package outgoingindex is a gateway's persistent map from payment ID and UETR to outcome.
+// Package outgoingindex is a gateway's persistent map from payment ID and UETR to outcome. It also holds the
+// member's refusal records.
 //
 // The outbox is an index of the cluster's history, not the only copy of anything. Records are
 // committed atomically with the Progress and the summaries that describe them, so every earlier state of
@@ -35,8 +36,8 @@ type Identity struct {
 	LegacyKey protocol.KeyID
 }
 
-// Outbox is an open outbox. Commit, DropPartitionsBefore, Verify, Reset and Close must be called one at
-// a time. The other methods are safe for concurrent use with every method.
+// Outbox is an open outbox. Commit, DropPartitionsBefore, AddSubjectKeys, Verify, Reset and Close must be called
+// one at a time. The other methods are safe for concurrent use with every method.
 type Outbox struct {
 	path           string
 	identity       Identity
@@ -50,31 +51,6 @@ type Outbox struct {
 	// store is a closed one while the outbox is being reset, and after that has failed.
 	store atomic.Pointer[recordstore.Store]
 	state atomic.Pointer[state]
-}
-
-// Get returns the record of each payment ID, or nil where there is none. It reads in parallel, so one
-// call with many IDs is faster than many calls.
-func (o *Outbox) Get(paymentIDs ...string) ([]*Record, error) {
-	return o.findRecords(paymentIDs, func(keys identifiers) string { return keys.paymentID })
-}
-
-// GetByUETR is Get for UETRs in lower case. It also finds a version 1 record whose ID is the UETR.
-func (o *Outbox) GetByUETR(uetrs ...string) ([]*Record, error) {
-	return o.findRecords(uetrs, func(keys identifiers) string { return keys.uetr })
-}
-
-func (o *Outbox) findRecords(keys []string, getKey func(identifiers) string) ([]*Record, error) {
-	values, err := o.store.Load().Find(keys)
-	if err != nil {
-		return nil, err
-	}
-	records := make([]*Record, len(keys))
-	for index, key := range keys {
-		if records[index], err = selectRecord(values[index], func(candidate identifiers) bool { return getKey(candidate) == key }); err != nil {
-			return nil, err
-		}
-	}
-	return records, nil
 }
 
 // GetProgress returns the progress of the latest commit. The caller must not modify its gaps.

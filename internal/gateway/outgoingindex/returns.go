@@ -8,9 +8,9 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// GetPositionKey returns a key that no payment ID equals, since it begins with a control character.
+// GetPositionKey returns the key of the returns of the payment at a position.
 func GetPositionKey(sequence uint64, index uint32) string {
-	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{0}, sequence), index))
+	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(positionKeyPrefix), sequence), index))
 }
 
 // ReturnSum describes the recorded returns of one payment.

@@ -8,11 +8,13 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// executeInstruction applies the rules of version 2 to the instruction at index of request, and appends
+// executeInstruction applies the rules of version 2 and later to the instruction at index of request, and appends
 // its result to buffer.
 func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Request, index int) []byte {
 	instruction, account, creditor := ledger.getDecoded(index)
 	switch {
+	case instruction.Version >= versionCancellations && ledger.state.version < versionCancellations:
+		return payment.AppendResult(buffer, payment.Result{Reason: payment.ReasonMalformed})
 	case instruction.Kind == payment.KindOpenAccount:
 		return payment.AppendResult(buffer, payment.Result{Reason: ledger.openAccount(request.Member, instruction.Account)})
 	case instruction.Kind == payment.KindClaim:
@@ -21,14 +23,20 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		return payment.AppendResult(buffer, ledger.state.commitCheckpoint(request.Member, request.Instructions[index]))
 	case instruction.Kind == payment.KindSetStatus:
 		return payment.AppendResult(buffer, ledger.executeSetStatus(request, instruction))
-	case instruction.Kind != payment.KindTransfer || instruction.Version == 1:
+	case !instruction.Kind.IsRecordable() || instruction.Version == 1:
 		return payment.AppendResult(buffer, ledger.executeRead(&request.Context, request.Session, instruction))
 	}
 	var result payment.Result
-	if result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction); result.Reason == payment.ReasonNone {
-		if instruction.Purpose == payment.PurposeFunding || instruction.Purpose == payment.PurposeDefunding {
-			ledger.executeLiquidity(request, index, &result)
-		} else if result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor); result.Reason == payment.ReasonNone {
+	result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction)
+	switch {
+	case result.Reason != payment.ReasonNone || instruction.Kind == payment.KindRefusal:
+	case instruction.Purpose.IsLiquidity():
+		ledger.executeLiquidity(request, index, &result)
+	case instruction.IsCancellation:
+		result.Reason = payment.ReasonCancelled
+	default:
+		result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor)
+		if result.Reason == payment.ReasonNone {
 			result.CreditorMember = ledger.state.directory.getOwner(creditor.record)
 			ledger.state.day.addPayment(request.Member, result.CreditorMember, instruction.Amount)
 		}
@@ -40,10 +48,14 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		return payment.AppendTransferResult(buffer, &result)
 	}
 	// A gateway of version 2 dates every return, although its caller may rely on an ID that never expires.
-	if instruction.Date != 0 && (!ledger.state.hasVersion4 || !instruction.IsVersion2Return()) {
+	isUndatedReturn := instruction.IsVersion2Return() && ledger.state.version >= versionUndatedReturns
+	if instruction.Date != 0 && !isUndatedReturn {
 		result.Partition = ledger.state.calendar.Today
-	} else if result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context); request.Version >= 3 {
-		result.Today = ledger.state.calendar.Today
+	} else {
+		result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context)
+		if request.Version >= versionUndatedBusinessDay {
+			result.Today = ledger.state.calendar.Today
+		}
 	}
 	buffer = payment.AppendTransferResult(buffer, &result)
 	ledger.state.addRecord(request, result.Partition, &payment.Record{
@@ -57,13 +69,20 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 func (ledger *Ledger) admitTransfer(request *application.Request, transfer *payment.Instruction) (reason payment.Reason, isUnfenced bool) {
 	s := ledger.state
 	isUnfenced = !s.payers[request.Member].isHeldBy(request.Key, request.Session)
-	if isUnfenced && (!s.isTrial || request.Session <= s.keys[request.Key].HighestClaimant) {
+	if isUnfenced && !s.hasTrialGrant(request, transfer) {
 		return payment.ReasonNotPayingSession, false
 	}
 	if reason = s.calendar.checkDate(transfer.Date); reason == payment.ReasonNone && transfer.Purpose == payment.PurposeReturn {
 		reason = s.admitReturn(&request.Context, transfer)
 	}
 	return reason, isUnfenced
+}
+
+// hasTrialGrant reports whether instruction may execute outside the paying session. It is then not recorded,
+// so a cancellation or a refusal would have no effect.
+func (s *state) hasTrialGrant(request *application.Request, instruction *payment.Instruction) bool {
+	needsRecord := instruction.IsCancellation || instruction.Kind == payment.KindRefusal
+	return s.isTrial && !needsRecord && request.Session > s.keys[request.Key].HighestClaimant
 }
 
 func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Reason {
@@ -112,7 +131,7 @@ func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
 	found, reason := ledger.findAccount(member, exactID)
 	refusal := s.directory.checkNewAccount(member, id, s.isTrial)
 	// From version 4, an ID that the member could not open anyway does not reveal another member's account.
-	isHidden := s.hasVersion4 && refusal != payment.ReasonNone && (reason != payment.ReasonNone || s.directory.getOwner(found.record) != member)
+	isHidden := s.version >= versionHiddenAccounts && refusal != payment.ReasonNone && (reason != payment.ReasonNone || s.directory.getOwner(found.record) != member)
 	if reason != payment.ReasonUnknownAccount && !isHidden {
 		return payment.ReasonAccountExists
 	}
@@ -140,6 +159,8 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 		return ledger.state.readCheckpoint(caller.Member)
 	case payment.KindReadVersion:
 		return ledger.state.readVersion(caller)
+	case payment.KindFindLiquidity:
+		return ledger.state.findLiquidity(caller.Member, instruction)
 	case payment.KindReadKey:
 		return ledger.state.readKey(caller.Member, int(instruction.Key))
 	case payment.KindReadPartition:

@@ -14,7 +14,7 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	s := ledger.state
 	isAgent := s.directory.members[request.Member].IsAgent
 	var record *liquidityRecord
-	if isAgent || s.hasVersion4 {
+	if isAgent || s.version >= versionLiquidityFilters {
 		record = newLiquidityRecord(request.Member, transfer)
 		if refusal := s.admitLiquidity(record, isAgent); refusal.Reason != payment.ReasonNone {
 			*result = refusal
@@ -24,7 +24,7 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	switch result.CreditorMember, result.Reason = ledger.moveLiquidity(request.Member, transfer, debtor, creditor); {
 	case result.Reason == payment.ReasonNone:
 		record.Owner = uint16(result.CreditorMember)
-	case s.hasVersion4 && result.IsRecorded():
+	case s.version >= versionLiquidityFilters && result.IsRecorded():
 		record.Owner = rejectionFlag | uint16(result.Reason)
 	default:
 		return
@@ -34,7 +34,7 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 		record.Partition = s.calendar.Today
 	}
 	s.liquidity.addRecord(record)
-	s.liquidity.evictRecords(&s.calendar, s.hasVersion4)
+	s.liquidity.evictRecords(&s.calendar, s.version >= versionLiquidityFilters)
 }
 
 // admitLiquidity returns the refusal of candidate, which uses up no ID, or a result with ReasonNone.
@@ -42,7 +42,7 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment
 	switch held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); {
 	case held != nil && held.Content == candidate.Content:
 		first := held.getOutcome()
-		if s.hasVersion4 {
+		if s.version >= versionLiquidityFilters {
 			first.Result.Today = s.findDay(first.Sequence, first.Sequence).Partition
 		}
 		return payment.NewRepeatResult(first)
@@ -59,6 +59,18 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment
 	return payment.Result{}
 }
 
+// findLiquidity answers payment.KindFindLiquidity as if member, not being the agent, had resent transfer.
+func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment.Result {
+	if s.version < versionCancellations {
+		return payment.Result{Reason: payment.ReasonMalformed}
+	}
+	result := s.admitLiquidity(newLiquidityRecord(member, transfer), false)
+	if result.Reason == payment.ReasonNotAuthorized {
+		return payment.Result{}
+	}
+	return result
+}
+
 // moveLiquidity executes a funding or defunding that member signed, and returns the owner of its account.
 func (ledger *Ledger) moveLiquidity(member int, transfer *payment.Instruction, debtor, creditor *lookup) (owner int, _ payment.Reason) {
 	s, isFunding := ledger.state, transfer.Purpose == payment.PurposeFunding
@@ -67,6 +79,8 @@ func (ledger *Ledger) moveLiquidity(member int, transfer *payment.Instruction, d
 		id, target, change, block = transfer.Creditor, creditor, transfer.Amount, payment.AccountCreditsBlocked
 	}
 	switch reason := s.directory.resolveAccount(&ledger.table, id, nil, anyMember, target); {
+	case transfer.IsCancellation:
+		return 0, payment.ReasonCancelled
 	case transfer.Amount <= 0:
 		return 0, payment.ReasonInvalidAmount
 	case reason != payment.ReasonNone:

@@ -198,7 +198,7 @@ func (ledger *Ledger) planSettlementAgent(_ int, arguments []string) (_ plan, er
 func (ledger *Ledger) planCloseTime(version int, arguments []string) (plan, error) {
 	minutes, timeError := ParseCloseTime(arguments[0])
 	clock, zoneError := NewDayClock(Schedule{ZoneRule: arguments[1], MinutesBeforeMidnight: minutes})
-	if zoneError == nil && version >= 3 {
+	if zoneError == nil && version >= versionZoneRuleCheck {
 		zoneError = clock.CheckTransitions()
 	}
 	if err := cmp.Or(timeError, zoneError); err != nil {

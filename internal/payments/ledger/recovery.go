@@ -8,20 +8,17 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// recoveryVersion is the first protocol version with the rules of this file.
-const recoveryVersion = 3
-
 // recovery lets a member's gateway replace a lost index without reading all of the member's history.
 type recovery struct {
 	CheckpointHash [sha256.Size]byte
 	// LastUndatedSequence is a block after which the member has recorded no undated transfer. It is the block of the
-	// last one, unless that executed before recoveryVersion.
+	// last one, unless that executed before versionRecovery.
 	LastUndatedSequence uint64
 }
 
 // updateRecoveries runs at the start of each epoch, once s.payers has all members.
 func (s *state) updateRecoveries(epoch *application.Epoch) {
-	if epoch.Version < recoveryVersion {
+	if epoch.Version < versionRecovery {
 		return
 	}
 	for _, p := range s.payers[len(s.recoveries):] {
@@ -82,9 +79,6 @@ func (s *state) appendRecoveries(buffer []byte) []byte {
 }
 
 func (d *stateDecoder) decodeRecoveries(s *state) {
-	if len(d.data) == 0 {
-		return
-	}
 	if s.recoveries = decodeList[recovery](d); d.err == nil && len(s.recoveries) != len(s.payers) {
 		d.err = fmt.Errorf("the state has the checkpoints of %d members, expected %d", len(s.recoveries), len(s.payers))
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func (h *harness) beginRecoveryVersion() {
-	h.epoch.Version, h.block.Version = recoveryVersion, recoveryVersion
+	h.epoch.Version, h.block.Version = versionRecovery, versionRecovery
 	h.ledger.BeginEpoch(h.epoch)
 }
 
@@ -33,7 +33,7 @@ func TestCheckpointSurvivesARotationButNotASuspension(t *testing.T) {
 	require.Equal(t, own.requireReason(payment.AppendCommitCheckpoint(nil, none, first), payment.ReasonNone).Digest, none)
 	require.Equal(t, own.execute(payment.AppendCommitCheckpoint(nil, none, second)).Digest, first)
 	require.Equal(t, other.execute(payment.AppendCommitCheckpoint(nil, none, second)).Digest, none)
-	_, err := h.ledger.Query(application.Context{Version: recoveryVersion}, payment.AppendCommitCheckpoint(nil, first, second))
+	_, err := h.ledger.Query(application.Context{Version: versionRecovery}, payment.AppendCommitCheckpoint(nil, first, second))
 	require.NoError(t, err)
 	require.Equal(t, h.replaceKeys(2).execute(read).Digest, first)
 	h.replaceKeys(0)

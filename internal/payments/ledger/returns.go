@@ -7,13 +7,10 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// returnRulesVersion is the first protocol version with the rules of this file.
-const returnRulesVersion = 3
-
 // admitReturn refuses a return whose original executed before the cutoff, because the partitions that hold
 // its earlier returns may have been dropped. It replaces a named former member with the owner of its accounts.
 func (s *state) admitReturn(block *application.Context, transfer *payment.Instruction) payment.Reason {
-	if block.Version < returnRulesVersion {
+	if block.Version < versionReturnRules {
 		return payment.ReasonNone
 	}
 	if day := s.findDay(transfer.GetOriginalSequence(), block.Sequence).Partition; day != 0 && day < s.calendar.Cutoff {
@@ -37,7 +34,7 @@ func (d *directorySource) listPredecessors() map[int][]int {
 }
 
 func (s *state) readPredecessor(caller *application.Context, first int) payment.Result {
-	if caller.Version < returnRulesVersion {
+	if caller.Version < versionReturnRules {
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
 	predecessors := s.directory.predecessors[caller.Member]

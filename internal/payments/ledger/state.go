@@ -18,10 +18,10 @@ type state struct {
 	hasher    recordHasher
 	statuses  statusTable
 	liquidity liquidityIndex
-	// recoveries is by member, and nil before recoveryVersion.
+	// recoveries is by member, and nil before versionRecovery.
 	recoveries []recovery
-	// hasVersion4 is set from the first epoch of protocol version 4 or later.
-	hasVersion4 bool
+	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
+	version     int
 	statusOrder statusOrder
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
@@ -48,7 +48,7 @@ type calendar struct {
 // BeginEpoch implements application.EpochObserver. The first epoch of version 2 indexes the spellings
 // and bank codes of the existing accounts, which keep their ID, owner and balance.
 func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
-	if epoch.Version < 2 {
+	if epoch.Version < versionState {
 		return
 	}
 	ledger.mutex.Lock()
@@ -65,7 +65,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		source := directorySource{firstOpenedAccount: ledger.table.accountCount, accountScan: ledger.table.scanAccounts(ledger.config.BankCodes)}
 		updateMembers(&source)
 		ledger.state = &state{
-			directory: newDirectory(&ledger.table, source), isTrial: ledger.config.IsTrial,
+			directory: newDirectory(&ledger.table, source), isTrial: ledger.config.IsTrial, version: versionState,
 			calendar: calendar{WindowDays: uint16(ledger.config.DuplicateWindowDays)},
 			day:      openDay{members: ledger.table.sumBalancesByOwner(len(source.members))},
 		}
@@ -89,11 +89,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		s.payers[key.Member].LastSequence = max(s.payers[key.Member].LastSequence, key.LastSequence)
 	}
 	s.updateRecoveries(&epoch)
-	if epoch.Version >= 4 && !s.hasVersion4 {
-		s.hasVersion4 = true
-		s.liquidity.createFilters(&s.calendar)
-		s.boundUnheldRejections()
-	}
+	s.raiseVersion(epoch.Version)
 }
 
 func (c *calendar) checkDate(date payment.Date) payment.Reason {
@@ -107,7 +103,7 @@ func (c *calendar) checkDate(date payment.Date) payment.Reason {
 }
 
 func (s *state) readVersion(caller *application.Context) payment.Result {
-	if !s.hasVersion4 {
+	if s.version < versionReadVersion {
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
 	return payment.Result{Generation: uint64(caller.Version)}

@@ -27,6 +27,7 @@ import (
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
+//	from version 5, the version (1 byte)
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -83,8 +84,11 @@ func (s *state) encode(balancePageCount int) []byte {
 	}
 	buffer = s.statuses.appendEncoding(buffer, balancePageCount)
 	buffer = s.appendRecoveries(s.liquidity.appendEncoding(s.appendDays(buffer)))
-	if s.hasVersion4 {
+	if s.version >= versionLiquidityFilters {
 		buffer = s.statusOrder.appendEncoding(s.liquidity.appendFilters(buffer))
+	}
+	if s.version >= versionStoredVersion {
+		buffer = append(buffer, uint8(s.version))
 	}
 	s.encodedSize = len(buffer)
 	return buffer
@@ -175,6 +179,28 @@ func decodeList[T any](d *stateDecoder) []T {
 	return list
 }
 
+// decodeVersionedSections decodes what each version after versionState has appended, and sets s.version.
+func (d *stateDecoder) decodeVersionedSections(s *state) {
+	s.version = versionState
+	if len(d.data) > 0 {
+		s.version = versionRecovery
+		d.decodeRecoveries(s)
+	}
+	if len(d.data) > 0 {
+		s.version = versionLiquidityFilters
+		d.decodeFilters(&s.liquidity)
+		d.decodeStatusOrder(&s.statusOrder)
+	}
+	if len(d.data) > 0 {
+		var version uint8
+		d.decodeValue(&version)
+		s.version = int(version)
+		if d.err == nil && s.version < versionStoredVersion {
+			d.err = fmt.Errorf("the stored protocol version is %d, expected at least %d", version, versionStoredVersion)
+		}
+	}
+}
+
 func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d, s, scan := &stateDecoder{data: data}, &state{payers: make([]payer, memberCount)}, accountScan{bankCodeOwners: map[string]int{}}
 	var firstOpenedAccount uint32
@@ -206,11 +232,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeStatuses(&s.statuses, t.accountCount)
 	d.decodeDays(s)
 	d.decodeLiquidity(&s.liquidity)
-	d.decodeRecoveries(s)
-	if s.hasVersion4 = len(d.data) > 0; s.hasVersion4 {
-		d.decodeFilters(&s.liquidity)
-		d.decodeStatusOrder(&s.statusOrder)
-	}
+	d.decodeVersionedSections(s)
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

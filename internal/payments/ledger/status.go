@@ -92,8 +92,8 @@ func (t *statusTable) checkAccount(account int, block payment.AccountStatus) pay
 func (ledger *Ledger) executeSetStatus(request *application.Request, instruction *payment.Instruction) payment.Result {
 	// A change without a sequence counts as read in the previous block.
 	sequence := request.Sequence - 1
-	if instruction.Version == 4 {
-		if !ledger.state.hasVersion4 || instruction.Sequence > sequence {
+	if instruction.Version == versionStatusOrder {
+		if ledger.state.version < versionStatusOrder || instruction.Sequence > sequence {
 			return payment.Result{Reason: payment.ReasonMalformed}
 		}
 		sequence = instruction.Sequence
@@ -106,7 +106,7 @@ func (ledger *Ledger) executeSetStatus(request *application.Request, instruction
 		return result
 	}
 	// A change that is refused, or changes nothing, must also make its copies and all earlier changes ineffective.
-	isSuperseded := ledger.state.hasVersion4 && !ledger.state.statusOrder.raiseSequence(uint32(account), sequence) && instruction.Version == 4
+	isSuperseded := ledger.state.version >= versionStatusOrder && !ledger.state.statusOrder.raiseSequence(uint32(account), sequence) && instruction.Version == versionStatusOrder
 	switch {
 	case result.AccountStatus == instruction.Status:
 		return result

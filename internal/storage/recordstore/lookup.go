@@ -21,6 +21,8 @@ const (
 	minCachedKeysPerReader = 128
 	// A lookup that takes longer than maxCachedDuration has probably read the disk.
 	maxCachedDuration = 50 * time.Microsecond
+	// Reading fewer than minSeriesLength values costs less than the probe that tells which of them to skip.
+	minSeriesLength = 4
 )
 
 func (s *Store) hashKey(key string) uint64 {
@@ -47,16 +49,86 @@ type ValueFilter func(index int, value []byte) (isSelected, isLast bool)
 
 // FindSelected is Find for the values that filter selects, so a key with many values takes little memory.
 func (s *Store) FindSelected(keys []string, filter ValueFilter) ([][][]byte, error) {
-	if err := s.checkUsable(); err != nil || len(keys) == 0 {
+	values := make([][][]byte, len(keys))
+	err := s.runSearch(len(keys), func(index int, header *bucketHeader) error {
+		hash := s.hashKey(keys[index])
+		locations, err := s.findLocations(hash, header)
+		if err != nil {
+			return err
+		}
+		return s.visitValues(keys[index], hash, locations, func(value []byte) bool {
+			isSelected, isLast := filter(index, value)
+			if isSelected {
+				values[index] = append(values[index], value)
+			}
+			return isLast
+		})
+	})
+	if err != nil {
 		return nil, err
 	}
-	search := &search{store: s, keys: keys, filter: filter, values: make([][][]byte, len(keys))}
-	s.readSlots <- struct{}{}
-	if err := cmp.Or(search.findRemaining(min(len(keys)/minKeysPerReader, cap(s.readSlots)/2)-1), search.helpers.Wait()); err != nil {
-		// The failure of another task cancels downloads.
-		return nil, cmp.Or(s.failures.getPermanent(), s.failures.keepIfPermanent(err))
+	return values, nil
+}
+
+// FindWithSeries visits the values of each key, for keys that may have a long series of values of which only the
+// newest matter. The series of a key is its values that also have the key getSeriesKey(key). If visit returns true
+// for one, the older ones in its partition may be skipped without a read. No other value is skipped. Calls of
+// visit for different keys are concurrent.
+func (s *Store) FindWithSeries(keys []string, getSeriesKey func(string) string, visit func(index int, value []byte) (endsSeries bool)) error {
+	return s.runSearch(len(keys), func(index int, header *bucketHeader) error {
+		key := keys[index]
+		hash := s.hashKey(key)
+		locations, err := s.findLocations(hash, header)
+		if err != nil || len(locations) == 0 {
+			return err
+		}
+		var series []location
+		if len(locations) >= minSeriesLength {
+			if series, err = s.findLocations(s.hashKey(getSeriesKey(key)), header); err != nil {
+				return err
+			}
+		}
+		err = s.visitValues(key, hash, removeLocations(locations, series), func(value []byte) bool {
+			visit(index, value)
+			return false
+		})
+		for len(series) > 0 && err == nil {
+			var newestFirst []location
+			series, newestFirst = cutLastPartition(series)
+			slices.Reverse(newestFirst)
+			err = s.visitValues(key, hash, newestFirst, func(value []byte) bool { return visit(index, value) })
+		}
+		return err
+	})
+}
+
+// removeLocations returns locations without those in the sorted list removed.
+func removeLocations(locations, removed []location) []location {
+	return slices.DeleteFunc(locations, func(candidate location) bool {
+		_, isRemoved := slices.BinarySearch(removed, candidate)
+		return isRemoved
+	})
+}
+
+// cutLastPartition splits sorted locations before the first one in the partition of the last.
+func cutLastPartition(locations []location) (before, last []location) {
+	partitionStart := newLocation(locations[len(locations)-1].getPartition(), 0)
+	index, _ := slices.BinarySearch(locations, partitionStart)
+	return locations[:index], locations[index:]
+}
+
+// runSearch calls findKey for each index below keyCount, on as many goroutines as the reads need.
+func (s *Store) runSearch(keyCount int, findKey func(index int, header *bucketHeader) error) error {
+	if err := s.checkUsable(); err != nil || keyCount == 0 {
+		return err
 	}
-	return search.values, nil
+	search := &search{store: s, keyCount: keyCount, findKey: findKey}
+	s.readSlots <- struct{}{}
+	if err := cmp.Or(search.findRemaining(min(keyCount/minKeysPerReader, cap(s.readSlots)/2)-1), search.helpers.Wait()); err != nil {
+		// The failure of another task cancels downloads.
+		return cmp.Or(s.failures.getPermanent(), s.failures.keepIfPermanent(err))
+	}
+	return nil
 }
 
 var headerPool = sync.Pool{New: func() any { return new(bucketHeader) }}
@@ -64,9 +136,8 @@ var headerPool = sync.Pool{New: func() any { return new(bucketHeader) }}
 // search is one call of Find.
 type search struct {
 	store        *Store
-	keys         []string
-	filter       ValueFilter
-	values       [][][]byte
+	keyCount     int
+	findKey      func(index int, header *bucketHeader) error
 	startedCount atomic.Int64
 	helpers      errgroup.Group
 }
@@ -77,13 +148,14 @@ func (s *search) findRemaining(helperCount int) (err error) {
 	defer func() { <-s.store.readSlots }()
 	header := headerPool.Get().(*bucketHeader)
 	defer headerPool.Put(header)
-	reservedCount := max(0, helperCount-len(s.keys)/minCachedKeysPerReader)
-	for index := s.startedCount.Add(1) - 1; index < int64(len(s.keys)) && err == nil; index = s.startedCount.Add(1) - 1 {
+	reservedCount := max(0, helperCount-s.keyCount/minCachedKeysPerReader)
+	for index := s.startedCount.Add(1) - 1; index < int64(s.keyCount) && err == nil; index = s.startedCount.Add(1) - 1 {
 		for ; helperCount > reservedCount && s.store.tryAcquireReadSlot(); helperCount-- {
 			s.helpers.Go(func() error { return s.findRemaining(0) })
 		}
 		startTime := time.Now()
-		if s.values[index], err = s.store.findValues(s.keys[index], int(index), s.filter, header); time.Since(startTime) > maxCachedDuration {
+		err = s.findKey(int(index), header)
+		if time.Since(startTime) > maxCachedDuration {
 			reservedCount = 0
 		}
 	}
@@ -99,12 +171,8 @@ func (s *Store) tryAcquireReadSlot() bool {
 	}
 }
 
-func (s *Store) findValues(key string, index int, filter ValueFilter, header *bucketHeader) (values [][]byte, err error) {
-	hash := s.hashKey(key)
-	locations, err := s.findLocations(hash, header)
-	if err != nil {
-		return nil, err
-	}
+// visitValues reads the records at locations, which the index has for the hash of key, until visit returns true.
+func (s *Store) visitValues(key string, hash uint64, locations []location, visit func(value []byte) (isLast bool)) error {
 	for _, start := range locations {
 		value, err := s.readValue(start)
 		// The partition may have been dropped, and its log deleted, during the lookup.
@@ -112,23 +180,21 @@ func (s *Store) findValues(key string, index int, filter ValueFilter, header *bu
 			continue
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		keys, err := s.options.ListKeys(value)
 		if err != nil || !slices.ContainsFunc(keys, func(other string) bool { return s.hashKey(other) == hash }) {
-			return nil, fmt.Errorf("%w: %s has another record at offset %d than the index", ErrDamaged, start.getSegmentName(), start.getFileOffset())
+			return fmt.Errorf("%w: %s has another record at offset %d than the index", ErrDamaged, start.getSegmentName(), start.getFileOffset())
 		}
-		if slices.Contains(keys, key) {
-			isSelected, isLast := filter(index, value)
-			if isSelected {
-				values = append(values, value)
-			}
-			if isLast {
-				break
-			}
+		if !slices.Contains(keys, key) {
+			continue
+		}
+		isLast := visit(value)
+		if isLast {
+			break
 		}
 	}
-	return values, nil
+	return nil
 }
 
 // findLocations reads memory before the trie, because entries move in that direction.

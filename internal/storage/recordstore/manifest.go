@@ -235,7 +235,7 @@ func replaceManifest(directory string, options Options, m manifest, signer signe
 
 // DiscardRecords atomically empties the closed store in directory.
 func DiscardRecords(directory string, options Options) error {
-	return replaceManifest(directory, options, newManifest(), signer{options.getKey(), provenanceProved})
+	return replaceManifest(directory, options, newManifest(), signer{options.getKey(), provenanceProved, options.getFullKeySet()})
 }
 
 // DiscardIndex makes the next Open of the closed store in directory rebuild the index from the records.

@@ -77,6 +77,8 @@ func (s *Store) loadManifest(ctx context.Context) (err error) {
 	}
 	s.initialSigner, s.initialSignature = s.signer, s.manifest.storedSignature
 	s.isTrusted.Store(s.signer.provenance != provenanceUnproved)
+	// The index of an untrusted store is rebuilt before it is used.
+	s.lacksAddedKeys.Store(s.isTrusted.Load() && s.signer.keySet != s.options.getFullKeySet())
 	// A process may have died before it synced the manifest's name.
 	return s.options.FileSystem.SyncDirectory(".")
 }

@@ -21,6 +21,9 @@ type Snapshot struct {
 	IsUnsigned, IsLastResort bool
 	// RestoreKey, unless it is nil, has signed a checkpoint on which the content rests. No other key may sign that content.
 	RestoreKey ed25519.PrivateKey
+	// HasAddedKeys means that the index has the keys of Options.ListAddedKeys. The encoding omits it, so the
+	// signature of a checkpoint must state it.
+	HasAddedKeys bool
 
 	manifest manifest
 	// store and files are set by TakeSnapshot.
@@ -45,9 +48,13 @@ func (s *Store) TakeSnapshot() (*Snapshot, error) {
 	if !s.IsTrusted() {
 		return nil, errors.New("the store has not been verified")
 	}
+	if s.LacksAddedKeys() {
+		return nil, errors.New("the index of the store lacks keys")
+	}
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
 	snapshot := &Snapshot{RestoreKey: s.getRestoreKey(), manifest: s.manifest, store: s, files: map[string]*pagefile.File{}}
+	snapshot.HasAddedKeys = s.getKeySet() == keySetComplete
 	for name := range s.manifest.descriptions {
 		snapshot.files[name] = s.getFile(name)
 		snapshot.files[name].AddReference()
@@ -140,7 +147,10 @@ func (s *Store) NewSnapshotVerifier() func(context.Context, *Snapshot) error {
 func Restore(directory string, options Options, snapshot *Snapshot) error {
 	var restorer signer
 	if key := options.getKey(); snapshot.IsTrustedUnder(key) {
-		restorer = signer{key, provenanceRestored}
+		restorer = signer{key, provenanceRestored, keySetInitial}
+		if snapshot.HasAddedKeys {
+			restorer.keySet = keySetComplete
+		}
 	}
 	return replaceManifest(directory, options, snapshot.manifest, restorer)
 }

@@ -53,6 +53,8 @@ type Record struct {
 type Options struct {
 	// ListKeys returns the distinct keys of a value. It must be safe for concurrent use.
 	ListKeys func(value []byte) ([]string, error)
+	// ListAddedKeys, unless it is nil, returns those keys of ListKeys that releases up to v0.4.0 do not index. See AddKeys.
+	ListAddedKeys func(value []byte) ([]string, error)
 	// SyncInterval is the time between two automatic calls of Sync.
 	SyncInterval time.Duration
 	// ReadErrorTimeout is how long an I/O error must last to count as damage, which loses the index or the whole store.
@@ -93,6 +95,8 @@ type Store struct {
 	pageFiles *pagefile.Directory
 	loader    *loader
 	isTrusted atomic.Bool
+	// lacksAddedKeys is cleared only once the entries of AddKeys are in manifest.
+	lacksAddedKeys atomic.Bool
 	// restoreSigner has the key of MarkTrustedUntilRotation.
 	restoreSigner atomic.Pointer[signer]
 	// initialSigner had signed the manifest when the store was opened.

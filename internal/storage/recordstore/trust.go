@@ -20,14 +20,27 @@ const (
 	provenanceUnproved provenance = ""
 )
 
+// keySet is what the signature of a manifest states about the keys in the index. It is a part of the signature's
+// context, so a release that knows only keySetInitial distrusts any other index and rebuilds it. That release would
+// otherwise treat each entry of an added key as damage. See Options.ListAddedKeys.
+type keySet string
+
+const (
+	keySetInitial keySet = ""
+	// keySetPartial is an index in which any record may lack its added keys.
+	keySetPartial  keySet = ", some added keys"
+	keySetComplete keySet = ", all added keys"
+)
+
 // signer is the zero value for an unsigned manifest.
 type signer struct {
 	key        ed25519.PrivateKey
 	provenance provenance
+	keySet     keySet
 }
 
 func (s signer) getSignatureOptions(purpose string) *ed25519.Options {
-	return &ed25519.Options{Context: "viewsync record store, format 3" + string(s.provenance) + ": " + purpose}
+	return &ed25519.Options{Context: "viewsync record store, format 3" + string(s.provenance) + string(s.keySet) + ": " + purpose}
 }
 
 func (o *Options) getKey() ed25519.PrivateKey {
@@ -40,9 +53,15 @@ func (o *Options) getKey() ed25519.PrivateKey {
 // findSigner returns the zero signer unless the current key has made signature.
 func (o *Options) findSigner(digest, signature []byte) signer {
 	key := o.getKey()
-	for _, candidate := range []signer{{key, provenanceProved}, {key, provenanceRestored}, {key, provenanceUnproved}} {
-		if key != nil && ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), digest, signature, candidate.getSignatureOptions(o.Purpose)) == nil {
-			return candidate
+	if key == nil {
+		return signer{}
+	}
+	for _, keys := range []keySet{keySetComplete, keySetInitial, keySetPartial} {
+		for _, origin := range []provenance{provenanceProved, provenanceRestored, provenanceUnproved} {
+			candidate := signer{key, origin, keys}
+			if ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), digest, signature, candidate.getSignatureOptions(o.Purpose)) == nil {
+				return candidate
+			}
 		}
 	}
 	return signer{}
@@ -78,7 +97,7 @@ func (s *Store) MarkTrusted() { s.isTrusted.Store(true) }
 // MarkTrustedUntilRotation is MarkTrusted for the content of a checkpoint whose proof depends on a signature by key.
 func (s *Store) MarkTrustedUntilRotation(key ed25519.PrivateKey) {
 	if !s.isTrusted.Load() {
-		s.restoreSigner.Store(&signer{key, provenanceRestored})
+		s.restoreSigner.Store(&signer{key: key, provenance: provenanceRestored})
 		s.MarkTrusted()
 	}
 }
@@ -118,7 +137,7 @@ func (s *Store) getSigner() signer {
 		return s.initialSigner
 	}
 	if key := s.getRestoreKey(); key != nil {
-		return signer{key, provenanceRestored}
+		return signer{key, provenanceRestored, s.getKeySet()}
 	}
-	return signer{s.options.getKey(), provenanceProved}
+	return signer{s.options.getKey(), provenanceProved, s.getKeySet()}
 }

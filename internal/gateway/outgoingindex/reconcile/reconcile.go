@@ -70,6 +70,9 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 	if err := r.Outbox.DropPartitionsBefore(state.Payer.Cutoff); err != nil {
 		return err
 	}
+	if err := r.addSubjectKeys(ctx); err != nil {
+		return err
+	}
 	if err := r.readVersion1Payments(ctx, state); err != nil {
 		return err
 	}
@@ -86,6 +89,16 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 	}
 	// The block of the read may hold later payments. The commit also shows that the outbox is writable.
 	return commitUpTo(r.Outbox, nil, min(protocol.Sequence(state.Payer.LastSequence), state.Sequence-1))
+}
+
+// addSubjectKeys completes an index that an earlier release has written.
+func (r *Reconciler) addSubjectKeys(ctx context.Context) error {
+	if !r.Outbox.LacksSubjectKeys() {
+		return nil
+	}
+	r.Logger.Info("gateway is adding keys to an outbox of an earlier release", "bytes", r.Outbox.GetStatistics().RecordSize)
+	r.ReportDelay(errors.New("an earlier release has indexed the outbox, so it reads all records once"))
+	return r.Outbox.AddSubjectKeys(ctx)
 }
 
 // readMissingPayments commits nothing before the proof, so a lying replica cannot damage the outbox.
@@ -160,10 +173,10 @@ func commitUpTo(opened *outgoingindex.Outbox, records []*outgoingindex.Record, c
 	return opened.Commit(records, progress)
 }
 
-// decodePayment reports whether entry is a transfer that used up its ID. It overwrites instruction.
+// decodePayment reports whether entry is a recorded transfer or refusal. It overwrites instruction.
 func decodePayment(entry *query.Entry, instruction *payment.Instruction) (result payment.Result, isPayment bool) {
 	result, err := payment.DecodeResult(entry.Result)
-	return result, err == nil && result.IsRecorded() && instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer
+	return result, err == nil && result.IsRecorded() && instruction.Decode(entry.Instruction) == nil && instruction.Kind.IsRecordable()
 }
 
 func convertEntries(entries []query.Entry) []*outgoingindex.Record {

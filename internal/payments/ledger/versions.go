@@ -1,0 +1,62 @@
+package ledger
+
+import "mirova.example/viewsync/payment"
+
+// Each constant is the protocol version that introduced one rule of the ledger. Code compares a version only
+// with these constants. History is replayed under the version that executed it, so the rules of a released
+// version never change: a new rule gets a new constant in the unreleased version.
+const (
+	// Version 2 is release v0.2.0.
+
+	// versionState adds everything in state, such as paying sessions, dates and business days.
+	versionState = 2
+
+	// Version 3 is release v0.3.0.
+
+	// versionRecovery adds checkpoint hashes, and links each member's undated transfers.
+	versionRecovery = 3
+	// versionUndatedBusinessDay puts the business day in the result of an undated transfer.
+	versionUndatedBusinessDay = 3
+	// versionReturnRules limits the age of a return's original, and follows reassigned accounts.
+	versionReturnRules = 3
+	// versionZoneRuleCheck refuses a schedule whose zone rule crosses the year.
+	versionZoneRuleCheck = 3
+
+	// Version 4 is release v0.4.0.
+
+	// versionLiquidityFilters holds the identifiers of rejected and of evicted fundings and defundings.
+	versionLiquidityFilters = 4
+	// versionStatusOrder keeps a status change from undoing a later one.
+	versionStatusOrder = 4
+	// versionUndatedReturns keeps the ID of a return of the version 2 form for ever.
+	versionUndatedReturns = 4
+	// versionHiddenAccounts keeps a refused opening from revealing another member's account.
+	versionHiddenAccounts = 4
+	// versionReadVersion adds payment.KindReadVersion.
+	versionReadVersion = 4
+
+	// Version 5 is not released.
+
+	// versionStoredVersion puts state.version in snapshots. The length of an earlier snapshot implies it.
+	versionStoredVersion = 5
+	// versionCancellations adds cancellations, refusal records and payment.KindFindLiquidity.
+	versionCancellations = payment.CancellationVersion
+)
+
+// versionMigrations holds what must happen to the state, once, when a version activates.
+var versionMigrations = map[int]func(*state){
+	versionLiquidityFilters: func(s *state) {
+		s.liquidity.createFilters(&s.calendar)
+		s.boundUnheldRejections()
+	},
+}
+
+// raiseVersion runs the migration of each version above s.version, up to and including version.
+func (s *state) raiseVersion(version int) {
+	for s.version < version {
+		s.version++
+		if migrate := versionMigrations[s.version]; migrate != nil {
+			migrate(s)
+		}
+	}
+}
