@@ -88,6 +88,29 @@ func TestRejoinIsTimedOnlyWhenCurrentAndVoting(t *testing.T) {
 	}
 }
 
+func TestLagCountsTheTimeBehindAndTheTimeWithoutAVote(t *testing.T) {
+	m, start := newMonitor(nil, make([]bool, 4)), time.Now()
+	m.replicas[3].isConnected = true
+	m.replicas[3].returnedAt = start
+	// The cluster commits block N at second N.
+	for second, round := range []struct {
+		lastExecuted uint64
+		isVoting     bool
+		expected     time.Duration
+	}{
+		{0, true, 0}, {0, true, 0}, {0, true, time.Second}, {3, false, time.Second}, {4, false, 2 * time.Second}, {5, true, 2 * time.Second},
+	} {
+		now := start.Add(time.Duration(second) * time.Second)
+		status := localcluster.Status{ID: 3, LastExecuted: round.lastExecuted, Voting: round.isVoting}
+		sample := localcluster.Sample{Status: status, RequestTime: now, ResponseTime: now}
+		m.tracker.Observe([]localcluster.Sample{sample, {Status: localcluster.Status{LastCommitted: uint64(second)}, RequestTime: now}})
+		m.recordLag(&sample)
+		if actual := m.getLongestLag(); actual != round.expected {
+			t.Errorf("the longest lag at second %d is %s, expected %s", second, actual, round.expected)
+		}
+	}
+}
+
 func TestDiskFaultsDamageContentAndNotPadding(t *testing.T) {
 	directory := t.TempDir()
 	content := slices.Concat(bytes.Repeat([]byte{0xff}, 1000), make([]byte, 100_000))

@@ -63,7 +63,7 @@ func (r *runner) closeConditions() {
 func (r *runner) setLinkConditions(ctx context.Context, step resolvedStep) error {
 	link := network.Conditions{
 		UploadMegabits: cmp.Or(step.UploadMegabitsPerSecond, step.MegabitsPerSecond), DownloadMegabits: cmp.Or(step.DownloadMegabitsPerSecond, step.MegabitsPerSecond),
-		LossPercent: step.LossPercent,
+		LossPercent: step.LossPercent, RoundTrip: step.RoundTrip.Duration, Jitter: step.Jitter.Duration,
 	}
 	if step.IsUplinkShared {
 		r.sharedUplinkCount++

@@ -43,6 +43,9 @@ func (r *runner) evaluateRun(ctx context.Context) error {
 		Name: "Refused or unanswered", Detail: "of those due while a quorum was connected", Value: float64(unsavedCount), Unit: "instructions",
 	})
 	result.Rejoins = r.monitor.listRejoins()
+	if len(result.Rejoins) > 0 {
+		result.Measurements = append(result.Measurements, r.monitor.measureLag())
+	}
 	result.Latency = analysis.plot.listPeriods()
 	for _, replica := range r.monitor.replicas {
 		result.Replicas = append(result.Replicas, replica.points)
@@ -122,6 +125,7 @@ func (r *runner) checkExpectations(peakMemoryMB float64) {
 		{"epoch changes", int(r.monitor.epoch), expect.MinEpoch, nil},
 		{"is the protocol version", r.monitor.protocolVersion, expect.MinProtocolVersion, nil},
 		{"MB of resident memory", int(peakMemoryMB), nil, expect.MaxMemoryMB},
+		{"ms of lag after a rejoin", int(r.monitor.getLongestLag().Milliseconds()), nil, expect.MaxLagMs},
 	} {
 		if bound.minimum != nil && bound.actual < *bound.minimum {
 			r.addViolation(violationExpectation, "%d %s, expected at least %d", bound.actual, bound.name, *bound.minimum)

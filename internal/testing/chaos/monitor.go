@@ -66,6 +66,10 @@ type replicaRecord struct {
 	returnedAt  time.Time
 	rejoining   *outage
 	backfilling *outage
+	// lastVotingTime is that of the last status with voting true.
+	lastVotingTime time.Time
+	// longestLag is the longest time for which the replica trailed or did not vote after it had rejoined.
+	longestLag time.Duration
 }
 
 func newMonitor(cluster *localcluster.Cluster, isByzantine []bool) *monitor {
@@ -118,6 +122,7 @@ func (m *monitor) pollReplicas(ctx context.Context) {
 	}
 	for i := range samples {
 		m.timeRejoin(&samples[i])
+		m.recordLag(&samples[i])
 	}
 	m.checkRejoinDeadlines()
 	if !m.start.IsZero() {

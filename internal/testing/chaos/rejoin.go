@@ -14,6 +14,9 @@ import (
 // promisedRejoinTime is the bound of the rejoin promise. Exceeding it fails the run.
 const promisedRejoinTime = 10 * time.Second
 
+// lagTarget is how far a replica may trail after it has rejoined.
+const lagTarget = time.Second
+
 // outageKind names a rejoin time and gives its target.
 type outageKind struct {
 	name   string
@@ -120,6 +123,29 @@ func (m *monitor) timeRejoin(sample *localcluster.Sample) {
 	if o := replica.backfilling; o != nil && sample.HistoryComplete {
 		o.backfillTimes = append(o.backfillTimes, sample.ResponseTime.Sub(o.ended))
 		replica.backfilling = nil
+	}
+}
+
+// recordLag shows whether a replica that has rejoined stays caught up.
+func (m *monitor) recordLag(sample *localcluster.Sample) {
+	replica := &m.replicas[sample.ID]
+	if sample.Voting {
+		replica.lastVotingTime = sample.ResponseTime
+	}
+	hasRejoined := replica.isConnected && replica.rejoining == nil && !replica.returnedAt.IsZero()
+	if hasRejoined {
+		replica.longestLag = max(replica.longestLag, m.tracker.GetLag(sample), sample.ResponseTime.Sub(replica.lastVotingTime))
+	}
+}
+
+func (m *monitor) getLongestLag() time.Duration {
+	return slices.MaxFunc(m.replicas, func(a, b replicaRecord) int { return cmp.Compare(a.longestLag, b.longestLag) }).longestLag
+}
+
+func (m *monitor) measureLag() report.Measurement {
+	return report.Measurement{
+		Name: "Lag after a rejoin", Detail: "longest time behind or not voting",
+		Value: m.getLongestLag().Seconds(), Target: lagTarget.Seconds(), Unit: "s",
 	}
 }
 

@@ -120,6 +120,9 @@ func (s resolvedStep) String() string {
 	if s.LossPercent > 0 {
 		words = append(words, fmt.Sprintf("%g%% loss", s.LossPercent))
 	}
+	if s.RoundTrip.Duration > 0 {
+		words = append(words, fmt.Sprintf("round trips of %s to %s", s.RoundTrip, s.RoundTrip.Duration+s.Jitter.Duration))
+	}
 	if s.Delay.Duration > 0 {
 		words = append(words, s.Delay.String())
 	}

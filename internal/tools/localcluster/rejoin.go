@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,6 +61,18 @@ func (t *RejoinTracker) HasRejoined(sample *Sample) bool {
 		return f.time.Compare(cutoff)
 	})
 	return sample.LastExecuted >= t.frontiers[min(index, len(t.frontiers)-1)].sequence
+}
+
+// GetLag returns for how long a block has been committed that the replica of sample has not executed.
+// The sample belongs to the latest observed round.
+func (t *RejoinTracker) GetLag(sample *Sample) time.Duration {
+	index, _ := slices.BinarySearchFunc(t.frontiers, sample.LastExecuted+1, func(f frontier, sequence uint64) int {
+		return cmp.Compare(f.sequence, sequence)
+	})
+	if index == len(t.frontiers) {
+		return 0
+	}
+	return sample.RequestTime.Sub(t.frontiers[index].time)
 }
 
 // MeasureRejoin returns the rejoin time of each replica in ids, in that order, counted from start: the

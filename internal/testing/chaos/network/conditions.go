@@ -2,8 +2,10 @@ package network
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +18,13 @@ const (
 	burstTime    = 2 * time.Millisecond
 	ethernetMTU  = 1500
 	minBurstSize = 4 * ethernetMTU
+	// ingressBlock numbers the tc filters that the loopback device and the delay lines share, so that
+	// a delayed packet still passes the cap of its receiver.
+	ingressBlock = "1"
+	// A replica's filters have these priorities plus its number. Lower ones are applied first.
+	firstDelayPriority, firstCapPriority = 1, 1000
+	// delayLineQueueLength is the number of packets that may wait while this process is not scheduled.
+	delayLineQueueLength = 20_000
 )
 
 // Conditions degrade the link between one replica and all of its peers.
@@ -26,6 +35,9 @@ type Conditions struct {
 	SharedUplink int
 	// LossPercent applies in each direction.
 	LossPercent float64
+	// RoundTrip and a random time of up to Jitter are added to each round trip, half in each direction.
+	// A link between two replicas that both have a RoundTrip gets that of the lower-numbered replica.
+	RoundTrip, Jitter time.Duration
 }
 
 // getDevice returns the name and the rate of the device that caps one direction of replica, or no name if that is unlimited.
@@ -58,11 +70,79 @@ func (f *Firewall) PrepareConditions(ctx context.Context) error {
 	if err := runCommand(ctx, "", "ip", "link", "set", "lo", "mtu", fmt.Sprint(ethernetMTU)); err != nil {
 		return err
 	}
-	return runCommand(ctx, "", "tc", "qdisc", "replace", "dev", "lo", "clsact")
+	f.isPrepared = true
+	return runCommand(ctx, "", "tc", "qdisc", "add", "dev", "lo", "ingress_block", ingressBlock, "clsact")
+}
+
+// Close implements Network. It removes the caps and delays, so that another Firewall can use the namespace.
+func (f *Firewall) Close() (err error) {
+	ctx := context.Background()
+	if f.isPrepared {
+		err = runCommand(ctx, "", "tc", "qdisc", "delete", "dev", "lo", "clsact")
+	}
+	for device := range f.listDevices() {
+		if device != "" {
+			err = errors.Join(err, runCommand(ctx, "", "ip", "link", "delete", device))
+		}
+	}
+	for _, line := range f.delayLines {
+		err = errors.Join(err, line.Close())
+	}
+	return err
+}
+
+// setDelay redirects the peer packets of replica through its delay line while conditions has a RoundTrip.
+func (f *Firewall) setDelay(ctx context.Context, replica int, conditions Conditions) error {
+	device := fmt.Sprint("delay", replica)
+	filter := fmt.Sprintf("block %s protocol ip pref %d", ingressBlock, firstDelayPriority+replica)
+	wasDelayed := f.conditions[replica].RoundTrip > 0
+	if conditions.RoundTrip == 0 {
+		if !wasDelayed {
+			return nil
+		}
+		return runCommand(ctx, "filter delete "+filter, "tc", "-batch", "-")
+	}
+	if f.delayLines[replica] == nil {
+		if err := f.addDelayLine(ctx, replica, device); err != nil {
+			return err
+		}
+	}
+	f.delayLines[replica].setDelay(conditions.RoundTrip/2, conditions.Jitter/2)
+	if wasDelayed {
+		return nil
+	}
+	var script strings.Builder
+	for _, match := range slices.Concat(listMatches(replica, true), listMatches(replica, false)) {
+		fmt.Fprintf(&script, "filter add %s u32 match u32 %#x %#x at %d indev lo action mirred egress redirect dev %s\n",
+			filter, match.value, match.mask, match.offset, device)
+	}
+	return runCommand(ctx, script.String(), "tc", "-batch", "-")
+}
+
+func (f *Firewall) addDelayLine(ctx context.Context, replica int, device string) error {
+	line, err := openDelayLine(device, uint64(replica))
+	if err != nil {
+		return err
+	}
+	f.delayLines[replica] = line
+	// By default, the kernel drops a packet with loopback addresses that arrives on another device.
+	settings := map[string]string{device + "/route_localnet": "1", device + "/accept_local": "1", device + "/rp_filter": "0", "all/rp_filter": "0"}
+	for name, value := range settings {
+		if err := os.WriteFile("/proc/sys/net/ipv4/conf/"+name, []byte(value), 0); err != nil {
+			return err
+		}
+	}
+	if err := runCommand(ctx, "", "ip", "link", "set", device, "txqueuelen", fmt.Sprint(delayLineQueueLength), "up"); err != nil {
+		return err
+	}
+	return runCommand(ctx, fmt.Sprintf("qdisc replace dev %[1]s root noqueue\nqdisc add dev %[1]s ingress_block %s clsact", device, ingressBlock), "tc", "-batch", "-")
 }
 
 // SetConditions replaces the conditions of the link of replica.
 func (f *Firewall) SetConditions(ctx context.Context, replica int, conditions Conditions) error {
+	if err := f.setDelay(ctx, replica, conditions); err != nil {
+		return err
+	}
 	if err := f.setCapacity(ctx, replica, conditions); err != nil {
 		return err
 	}
@@ -102,8 +182,8 @@ func (f *Firewall) setCapacity(ctx context.Context, replica int, conditions Cond
 	previous, previousDevices := f.conditions[replica], f.listDevices()
 	f.conditions[replica] = conditions
 	var create, configure, remove strings.Builder
-	for _, direction := range []string{"ingress", "egress"} {
-		isIncoming, filter := direction == "ingress", fmt.Sprintf("dev lo %s protocol ip pref %d", direction, replica+1)
+	for isIncoming, parent := range map[bool]string{true: "block " + ingressBlock, false: "dev lo egress"} {
+		filter := fmt.Sprintf("%s protocol ip pref %d", parent, firstCapPriority+replica)
 		previousDevice, _ := previous.getDevice(replica, isIncoming)
 		device, megabits := conditions.getDevice(replica, isIncoming)
 		if previousDevice != "" && previousDevice != device {

@@ -146,6 +146,56 @@ func TestLossDropsItsShareOfOneReplicasPackets(t *testing.T) {
 	}
 }
 
+func TestRoundTripDelaysOneReplicaInOrderAndKeepsItsCap(t *testing.T) {
+	if !enterNamespace(t) {
+		return
+	}
+	const port, roundTrip = 1000, 400 * time.Millisecond
+	firewall, err := NewFirewall(t.Context(), []uint16{port, port, port})
+	require.NoError(t, err)
+	require.NoError(t, firewall.PrepareConditions(t.Context()))
+	err = firewall.SetConditions(t.Context(), 1, Conditions{RoundTrip: roundTrip, Jitter: roundTrip / 10})
+	if errors.Is(err, os.ErrPermission) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(time.Minute)))
+	// timeTransfer sends 10,000 bytes in numbered packets.
+	timeTransfer := func(link Link) time.Duration {
+		const packetCount = 20
+		packet, start := make([]byte, 500), time.Now()
+		for index := range byte(packetCount) {
+			packet[0] = index
+			_, err := socket.WriteToUDPAddrPort(packet, firewall.GetAddress(link))
+			require.NoError(t, err)
+		}
+		for expected := range byte(packetCount) {
+			_, err := socket.Read(packet)
+			require.NoError(t, err)
+			require.Equal(t, packet[0], expected)
+		}
+		return time.Since(start)
+	}
+	for link, isDelayed := range map[Link]bool{{0, 1}: true, {1, 2}: true, {0, 2}: false} {
+		require.Equal(t, timeTransfer(link) >= roundTrip/2, isDelayed)
+	}
+
+	// Beyond the burst of 6,000 bytes, this cap takes 64 ms.
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{RoundTrip: roundTrip, DownloadMegabits: 0.5}))
+	if elapsed, expected := timeTransfer(Link{0, 1}), roundTrip/2+60*time.Millisecond; elapsed < expected {
+		t.Errorf("the capped transfer took %s, expected at least %s", elapsed, expected)
+	}
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{}))
+	require.Equal(t, timeTransfer(Link{0, 1}) < roundTrip/2, true)
+
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, Conditions{RoundTrip: roundTrip, UploadMegabits: 0.1}))
+	require.NoError(t, firewall.Close())
+	require.Equal(t, timeTransfer(Link{1, 0}) < roundTrip/2, true)
+}
+
 func TestSilentFirstNameServerDelaysTheStandardResolver(t *testing.T) {
 	if !enterNamespace(t) {
 		return

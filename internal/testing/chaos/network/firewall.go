@@ -33,6 +33,9 @@ table ip viewsync_chaos {
 type Firewall struct {
 	peerPorts  []uint16
 	conditions map[int]Conditions
+	// delayLines holds one entry for each replica that has had a RoundTrip.
+	delayLines map[int]*delayLine
+	isPrepared bool
 }
 
 // EnableLoopback brings up the loopback interface, which is down in a new namespace.
@@ -54,7 +57,7 @@ func SetCongestionControl(ctx context.Context, algorithm string) error {
 // NewFirewall installs the rules. The process must have been started by RunInNamespace: the rules and
 // the wildcard listeners then exist only in its namespace.
 func NewFirewall(ctx context.Context, peerPorts []uint16) (*Firewall, error) {
-	return &Firewall{peerPorts: peerPorts, conditions: map[int]Conditions{}}, runCommand(ctx, initialRuleset, "nft", "-f", "-")
+	return &Firewall{peerPorts: peerPorts, conditions: map[int]Conditions{}, delayLines: map[int]*delayLine{}}, runCommand(ctx, initialRuleset, "nft", "-f", "-")
 }
 
 // GetAddress implements Network.
@@ -83,9 +86,6 @@ func (f *Firewall) SetCuts(ctx context.Context, cuts Cuts) error {
 	}
 	return runCommand(ctx, script, "nft", "-f", "-")
 }
-
-// Close implements Network. The kernel removes the rules with the namespace.
-func (*Firewall) Close() error { return nil }
 
 func runCommand(ctx context.Context, input, name string, arguments ...string) error {
 	command := exec.CommandContext(ctx, name, arguments...)

@@ -70,6 +70,7 @@ type Expect struct {
 	MinProtocolVersion *int `toml:"min_protocol_version"`
 	MaxMemoryMB        *int `toml:"max_memory_mb"`
 	MinEquivocators    *int `toml:"min_equivocators"` // replicas against which exported evidence is valid
+	MaxLagMs           *int `toml:"max_lag_ms"`       // of a replica that has rejoined; see localcluster.RejoinTracker.GetLag
 }
 
 // Duration is a time.Duration that TOML spells as a string, such as "1.5s".

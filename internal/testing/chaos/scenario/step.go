@@ -89,6 +89,8 @@ type Step struct {
 	DownloadMegabitsPerSecond float64  `toml:"download_mbit_per_second"`
 	IsUplinkShared            bool     `toml:"shared_uplink"`
 	LossPercent               float64  `toml:"loss_percent"`
+	RoundTrip                 Duration `toml:"round_trip"`
+	Jitter                    Duration `toml:"jitter"`
 	Delay                     Duration `toml:"delay"`     // of each sync call
 	Behaviors                 []string `toml:"behaviors"` // to activate; empty means all, and the clients
 
@@ -143,7 +145,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	SlowDisk:     {required: []string{"replicas", "delay"}},
 	HangDisk:     {required: []string{"replicas"}},
 	ResumeDisk:   {required: []string{"replicas"}},
-	SetLink:      {required: []string{"replicas"}, optional: []string{"mbit_per_second", "upload_mbit_per_second", "download_mbit_per_second", "shared_uplink", "loss_percent"}},
+	SetLink:      {required: []string{"replicas"}, optional: []string{"mbit_per_second", "upload_mbit_per_second", "download_mbit_per_second", "shared_uplink", "loss_percent", "round_trip", "jitter"}},
 	StopDNS:      {},
 	StartDNS:     {},
 
@@ -195,7 +197,7 @@ func (s *Step) validateKeys() error {
 		"down": s.Down.Duration > 0, "up": s.Up.Duration > 0, "files": s.Files != "", "count": s.Count != 0, "rate": s.Rate != nil,
 		"mbit_per_second": s.MegabitsPerSecond != 0, "loss_percent": s.LossPercent != 0, "delay": s.Delay.Duration > 0, "behaviors": len(s.Behaviors) > 0,
 		"upload_mbit_per_second": s.UploadMegabitsPerSecond != 0, "download_mbit_per_second": s.DownloadMegabitsPerSecond != 0, "shared_uplink": s.IsUplinkShared,
-		"motion": s.Motion != "", "parameter": s.Parameter != "",
+		"round_trip": s.RoundTrip.Duration > 0, "jitter": s.Jitter.Duration > 0, "motion": s.Motion != "", "parameter": s.Parameter != "",
 	}
 	for _, key := range slices.Sorted(maps.Keys(isSet)) {
 		isRequired := slices.Contains(keys.required, key)
@@ -235,6 +237,8 @@ func (s *Step) validateValues() error {
 		return errors.New("mbit_per_second sets both directions, so it excludes upload_mbit_per_second and download_mbit_per_second")
 	case s.IsUplinkShared && s.UploadMegabitsPerSecond == 0:
 		return errors.New("shared_uplink requires upload_mbit_per_second")
+	case s.Jitter.Duration > 0 && s.RoundTrip.Duration == 0:
+		return errors.New("jitter requires round_trip")
 	case !(s.LossPercent >= 0 && s.LossPercent <= 50):
 		return fmt.Errorf("loss_percent is %g, expected 0 to 50", s.LossPercent)
 	case (s.GapTarget.Duration > 0 || s.P99Target.Duration > 0 || s.MaxTarget.Duration > 0 || s.P99RatioTarget > 0) && s.Phase == "":
