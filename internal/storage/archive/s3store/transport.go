@@ -59,10 +59,14 @@ func checkResponse(request *http.Request, response *http.Response) error {
 		return checkDocument(response, "ListBucketResult")
 	case response.Header.Get("ETag") == "" || request.Method != http.MethodPut && isHTML(response):
 		return newForeignResponseError(response)
-	case byteRange != "" && response.Header.Get("Content-Range") == "" && !strings.HasPrefix(byteRange, "bytes=0-"):
+	case byteRange != "" && isWholeObject(response) && !strings.HasPrefix(byteRange, "bytes=0-"):
 		return fmt.Errorf("the response ignores the Range header %q", byteRange)
 	}
 	return nil
+}
+
+func isWholeObject(response *http.Response) bool {
+	return response.StatusCode == http.StatusOK && response.Header.Get("Content-Range") == ""
 }
 
 func isHTML(response *http.Response) bool {
