@@ -2,6 +2,9 @@ module mirova.example/viewsync
 
 go 1.26.8
 
+// Listeners use plain TCP, because Multipath TCP sockets lack TCP_USER_TIMEOUT.
+godebug multipathtcp=0
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/KimMachineGun/automemlimit v1.0.2
