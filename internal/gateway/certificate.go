@@ -79,33 +79,45 @@ func (c *certificateSource) reportValidity(loadError error) {
 	c.renewal.Report(cmp.Or(loadError, renewal))
 }
 
-// checkChainValidity describes the first certificate of chain that is invalid at now, and the first that expires soon.
+// checkChainValidity returns invalid if the leaf or its issuer is invalid at now, and renewal if any certificate expires
+// soon. A later certificate may be a cross-signature that no caller needs, so it never makes the gateway unready.
 func checkChainValidity(chain *tls.Certificate, now time.Time) (invalid, renewal error) {
+	const requiredCount = 2
 	for index, encoded := range chain.Certificate {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			invalid = cmp.Or(invalid, fmt.Errorf("certificate %d in gateway.tls_certificate: %w", index+1, err))
-			continue
-		}
-		name := "gateway.tls_certificate"
-		if index > 0 {
-			if bytes.Equal(certificate.RawSubject, certificate.RawIssuer) {
-				continue // A caller uses its own copy of a root.
-			}
-			name = fmt.Sprintf("the intermediate certificate %q in %s", certificate.Subject, name)
-		}
-		validity := fmt.Sprintf("%s is valid from %s to %s", name, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
-		warningPeriod := min(certificateWarningPeriod, certificate.NotAfter.Sub(certificate.NotBefore)/4)
-		switch {
-		case now.After(certificate.NotAfter):
-			invalid = cmp.Or(invalid, fmt.Errorf("%s, so it has expired", validity))
-		case now.Before(certificate.NotBefore):
-			invalid = cmp.Or(invalid, fmt.Errorf("%s, so it is not yet valid", validity))
-		case certificate.NotAfter.Sub(now) < warningPeriod:
-			renewal = cmp.Or(renewal, fmt.Errorf("%s, so it expires soon", validity))
+		failure, warning := checkCertificateValidity(encoded, index == 0, now)
+		if index < requiredCount {
+			invalid = cmp.Or(invalid, failure)
+			renewal = cmp.Or(renewal, warning)
+		} else {
+			renewal = cmp.Or(renewal, failure, warning)
 		}
 	}
 	return invalid, renewal
+}
+
+func checkCertificateValidity(encoded []byte, isLeaf bool, now time.Time) (failure, warning error) {
+	name := "gateway.tls_certificate"
+	certificate, err := x509.ParseCertificate(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("an intermediate certificate in %s cannot be checked: %w", name, err)
+	}
+	if !isLeaf {
+		if bytes.Equal(certificate.RawSubject, certificate.RawIssuer) {
+			return nil, nil // A caller uses its own copy of a root.
+		}
+		name = fmt.Sprintf("the intermediate certificate %q in %s", certificate.Subject, name)
+	}
+	validity := fmt.Sprintf("%s is valid from %s to %s", name, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
+	warningPeriod := min(certificateWarningPeriod, certificate.NotAfter.Sub(certificate.NotBefore)/4)
+	switch {
+	case now.After(certificate.NotAfter):
+		return fmt.Errorf("%s, so it has expired", validity), nil
+	case now.Before(certificate.NotBefore):
+		return fmt.Errorf("%s, so it is not yet valid", validity), nil
+	case certificate.NotAfter.Sub(now) < warningPeriod:
+		return nil, fmt.Errorf("%s, so it expires soon", validity)
+	}
+	return nil, nil
 }
 
 // followFiles reloads the certificate until ctx ends. It keeps the last one that loaded.

@@ -116,4 +116,9 @@ func TestValidityCoversIntermediateCertificates(t *testing.T) {
 
 	invalid, _ = checkChainValidity(chain, startTime.Add(101*day))
 	require.ErrorContains(t, invalid, `"CN=issuing"`)
+
+	chain.Certificate[2] = issueCertificate("root", "former root", day)
+	invalid, renewal = checkChainValidity(chain, startTime.Add(50*day))
+	require.NoError(t, invalid)
+	require.ErrorContains(t, renewal, `"CN=root"`)
 }
