@@ -110,6 +110,10 @@ func (e *Engine) sendVote(phase protocol.Phase, id protocol.BlockID) {
 	if !e.advancesState(phase, id) && !e.shouldBroadcastVotes() {
 		return
 	}
+	if err := e.checkVote(phase, id); err != nil {
+		e.runtime.FailInvariant(err)
+		return
+	}
 	vote := e.identity.NewVote(phase, id)
 	if phase == protocol.PhasePrepare {
 		e.view.lastPrepare = vote

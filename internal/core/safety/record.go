@@ -40,6 +40,8 @@ type Record struct {
 	epoch          protocol.Epoch
 	votes          votes
 	durableCounter protocol.Counter
+	// durablePrepared is the last prepared block of this epoch that would survive a crash.
+	durablePrepared protocol.BlockID
 	// reportedCounter is the highest own counter with which a peer has proved a rollback.
 	reportedCounter protocol.Counter
 	// keyStartCounter is the counter at which this disk learned of the member's current key, or zero after a recovery.
@@ -67,7 +69,9 @@ func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *s
 		return nil, err
 	}
 	_, r.hasUnverifiedGenesis = recovery.Registers[groupcommit.RegisterUnverifiedGenesis]
-	r.epoch, r.durableCounter = stored.Epoch, r.votes.counter
+	r.epoch = stored.Epoch
+	r.durableCounter = r.votes.counter
+	r.durablePrepared = r.votes.lastPrepared
 	if !recovery.Intact {
 		r.markLost("the disk is empty or its safety log is damaged")
 	}
@@ -87,7 +91,10 @@ func (r *Record) EnterEpoch(epochs *protocol.Epochs) {
 	}
 	r.baseSequence = committee.Base.Sequence
 	if r.epoch != committee.Epoch {
-		r.epoch, r.votes.entered, r.votes.lastPrepared = committee.Epoch, committee.FirstView(), protocol.BlockID{}
+		r.epoch = committee.Epoch
+		r.votes.entered = committee.FirstView()
+		r.votes.lastPrepared = protocol.BlockID{}
+		r.durablePrepared = protocol.BlockID{}
 	}
 }
 
@@ -114,7 +121,17 @@ func (r *Record) LastPrepared() protocol.BlockID { return r.votes.lastPrepared }
 func (r *Record) EnterView(view protocol.View) { r.votes.entered = max(r.votes.entered, view) }
 
 // RecordPrepare notes a PREPARE that is sent once the record is durable.
-func (r *Record) RecordPrepare(id protocol.BlockID) { r.votes.lastPrepared = id }
+func (r *Record) RecordPrepare(id protocol.BlockID) {
+	if err := r.checkPrepare(id); err != nil {
+		r.runtime.FailInvariant(err)
+	}
+	r.votes.lastPrepared = id
+}
+
+// IsPrepareDurable reports whether the record of the PREPARE for id, or of a later one, would survive a crash.
+func (r *Record) IsPrepareDurable(id protocol.BlockID) bool {
+	return id.Compare(r.durablePrepared) <= 0
+}
 
 // Persist queues the record, and calls onDurable unless the epoch or the entered view has changed by then.
 // isVoting advances the counter, so that a rollback of this write can be detected.
@@ -130,7 +147,12 @@ func (r *Record) Persist(isVoting bool, onDurable func()) {
 	epoch, state := r.epoch, r.votes
 	r.log.SetEpochRegister(groupcommit.RegisterVotes, epoch, &state)
 	r.log.AfterSync(func() {
-		if r.durableCounter = state.counter; r.epoch == epoch && r.votes.entered == state.entered {
+		r.durableCounter = state.counter
+		if r.epoch != epoch {
+			return
+		}
+		r.durablePrepared = state.lastPrepared
+		if r.votes.entered == state.entered {
 			onDurable()
 		}
 	})
