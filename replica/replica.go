@@ -12,6 +12,8 @@ import (
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/durablefile"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/logqueue"
 )
 
 // ErrUnsupportedVersion is what Run wraps if this build is too old for the cluster's protocol version.
@@ -21,7 +23,8 @@ var errNoApplication = errors.New("app is nil, expected an application.Applicati
 
 // Options are the optional parameters of Run. The zero value is ready to use.
 type Options struct {
-	// Logger receives the replica's structured log. The default is slog.Default().
+	// Logger receives the replica's structured log. The default is slog.Default(). The replica never waits
+	// for it: another goroutine calls its handler, and records are dropped and counted while that is too slow.
 	Logger *slog.Logger
 	// EnableProfiling serves /debug/pprof/ on the admin address. It is off by default because that
 	// address needs no credentials; turn it on to diagnose speed or memory. See journal/event-loop.md.
@@ -42,7 +45,10 @@ func Run(ctx context.Context, directory string, app application.Application, opt
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	loaded, err := server.WaitForAdmission(ctx, directory, options.PeerAddress, options.Logger)
+	logQueue := logqueue.New(options.Logger.Handler())
+	defer logQueue.Close()
+	logger := logQueue.NewLogger()
+	loaded, err := server.WaitForAdmission(ctx, directory, options.PeerAddress, logger)
 	if errors.Is(err, server.ErrStoppedWhileWaiting) {
 		return nil
 	}
@@ -52,7 +58,9 @@ func Run(ctx context.Context, directory string, app application.Application, opt
 	if err := writeApplicationMarker(loaded); err != nil {
 		return err
 	}
-	return server.Run(ctx, loaded, server.Options{Application: app, Logger: options.Logger, EnableProfiling: options.EnableProfiling})
+	registry := health.NewRegistry(logger)
+	logQueue.RegisterHealth(registry)
+	return server.Run(ctx, loaded, server.Options{Application: app, Logger: logger, Health: registry, EnableProfiling: options.EnableProfiling})
 }
 
 // writeApplicationMarker keeps the viewsync commands from executing this history on the payment ledger.

@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/logqueue"
 )
 
 func newGatewayCommand() *cobra.Command {
@@ -30,14 +31,15 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 			if err := server.CheckStartTime(); err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			logQueue := startServiceLog(command, slog.NewTextHandler(command.ErrOrStderr(), nil))
+			defer logQueue.Close()
 			server.TuneGarbageCollector()
 			for {
-				err := runSeparateGateway(command.Context(), path, adminAddress, peerAddress, logger)
+				err := runSeparateGateway(command.Context(), path, adminAddress, peerAddress, logQueue)
 				if !errors.Is(err, gateway.ErrKeyReplaced) {
 					return err
 				}
-				logger.Info("gateway is starting again", "reason", err)
+				logQueue.NewLogger().Info("gateway is starting again", "reason", err)
 			}
 		},
 	}
@@ -47,7 +49,8 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 	return command
 }
 
-func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress string, logger *slog.Logger) error {
+func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress string, logQueue *logqueue.Queue) error {
+	logger := logQueue.NewLogger()
 	options := bootstrap.Options{ReadKey: (*config.Directory).ReadGatewayKey, PeerAddress: peerAddress, WaitLogger: logger}
 	directory, err := server.WaitForKeys(ctx, path, options, func() (string, error) { return adminAddress, nil })
 	if errors.Is(err, server.ErrStoppedWhileWaiting) {
@@ -59,8 +62,10 @@ func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress str
 	if err != nil {
 		return markPermanentFailure(err)
 	}
+	registry := health.NewRegistry(logger)
+	logQueue.RegisterHealth(registry)
 	bound, err := gateway.Listen(directory, gateway.Options{
-		Logger: logger, Health: health.NewRegistry(logger), AdminAddress: adminAddress, StopsForReplacedKey: true, StopsForRemoval: true,
+		Logger: logger, Health: registry, AdminAddress: adminAddress, StopsForReplacedKey: true, StopsForRemoval: true,
 	})
 	if err != nil {
 		return markPermanentFailure(err)

@@ -28,13 +28,15 @@ func runRootCommand() int {
 	defer stopSignals()
 	context.AfterFunc(ctx, stopSignals)
 
-	err := newRootCommand().ExecuteContext(ctx)
+	command, err := newRootCommand().ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "viewsync:", strings.Join(strings.Fields(err.Error()), " "))
+	exitCode := 1
 	if failure, ok := errors.AsType[exitError](err); ok {
-		return failure.code
+		exitCode = failure.code
 	}
-	return 1
+	scheduleServiceExit(command, exitCode)
+	fmt.Fprintln(os.Stderr, "viewsync:", strings.Join(strings.Fields(err.Error()), " "))
+	return exitCode
 }

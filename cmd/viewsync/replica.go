@@ -45,10 +45,13 @@ for the cluster's protocol version, if the member has been removed, or if a key 
   viewsync replica --dir /var/lib/viewsync --log-format json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			logger, err := newReplicaLogger(command.ErrOrStderr(), logFormat, logLevel)
+			logHandler, err := newLogHandler(command.ErrOrStderr(), logFormat, logLevel)
 			if err != nil {
 				return err
 			}
+			logQueue := startServiceLog(command, logHandler)
+			defer logQueue.Close()
+			logger := logQueue.NewLogger()
 			directory, err := server.WaitForAdmission(command.Context(), path, peerAddress, logger)
 			if errors.Is(err, server.ErrStoppedWhileWaiting) {
 				return nil
@@ -57,6 +60,8 @@ for the cluster's protocol version, if the member has been removed, or if a key 
 				return markPermanentFailure(err)
 			}
 			options.Logger = logger.With("replica", directory.Self.ID)
+			options.Health = health.NewRegistry(options.Logger)
+			logQueue.RegisterHealth(options.Health)
 			return markPermanentFailure(runReplica(command.Context(), directory, options))
 		},
 	}
@@ -69,7 +74,7 @@ for the cluster's protocol version, if the member has been removed, or if a key 
 	return command
 }
 
-func newReplicaLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+func newLogHandler(output io.Writer, format, levelName string) (slog.Handler, error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(levelName)) != nil {
 		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
@@ -77,16 +82,15 @@ func newReplicaLogger(output io.Writer, format, levelName string) (*slog.Logger,
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
-		return slog.New(slog.NewTextHandler(output, options)), nil
+		return slog.NewTextHandler(output, options), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(output, options)), nil
+		return slog.NewJSONHandler(output, options), nil
 	}
 	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
 }
 
 func runReplica(ctx context.Context, directory *config.Directory, options server.Options) error {
 	server.TuneGarbageCollector()
-	options.Health = health.NewRegistry(options.Logger)
 	ledger, err := ledgerconfig.NewLedger(directory)
 	if err != nil {
 		return err

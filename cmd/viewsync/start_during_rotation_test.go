@@ -44,7 +44,9 @@ func TestStartSucceedsIfARotationFollowsTheDirectoryLoad(t *testing.T) {
 	requireSettlement("separate", runGateway)
 	// Every quorum now needs the new key of replica 3.
 	require.NoError(t, c.Stop(2))
-	requireSettlement("embedded", func(ctx context.Context) error { return runReplica(ctx, stale, server.Options{Logger: logger}) })
+	requireSettlement("embedded", func(ctx context.Context) error {
+		return runReplica(ctx, stale, server.Options{Logger: logger, Health: health.NewRegistry(logger)})
+	})
 
 	require.NoError(t, os.Rename(c.getPath(2, config.GatewayKeyFileName), c.getPath(3, config.GatewayKeyFileName)))
 	require.ErrorIs(t, runGateway(newTestContext(t)), config.ErrUnknownKeys)
