@@ -28,9 +28,9 @@ const (
 )
 
 var accountColumns = []column{
-	accountColumn:       {name: "account", aliases: []string{"accountid", "iban"}},
-	memberColumn:        {name: "member", aliases: []string{"memberid"}, isInteger: true},
-	balanceColumn:       {name: "balance", aliases: []string{"openingbalance"}, hasCurrency: true},
+	accountColumn:       {name: "account", kind: kindIdentifier, aliases: []string{"accountid", "iban"}},
+	memberColumn:        {name: "member", kind: kindIdentifier, aliases: []string{"memberid"}, isInteger: true},
+	balanceColumn:       {name: "balance", kind: kindNumber, aliases: []string{"openingbalance"}, hasCurrency: true},
 	memberNameColumn:    {name: "member_name", isOptional: true},
 	accountStatusColumn: {name: "status", isOptional: true},
 	currencyColumn,

@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -59,4 +60,15 @@ func TestRowKeepsTheDateAndEveryIdentifier(t *testing.T) {
 func TestPaymentsDoNotRetainIgnoredText(t *testing.T) {
 	row := "1,a,b,1,,x" + strings.Repeat(" ", 200_000) + "\n"
 	testReader.CheckRetainedSize(t, "id,debtor,creditor,amount,reference,note\n"+strings.Repeat(row, 40), newIgnoringOptions("note"))
+}
+
+func TestIDIsTrimmedAndNeverRewrittenOtherwise(t *testing.T) {
+	padded := readOnlyPayment(t, paymentHeader+"\"inv-1  \",a,b,1,\n")
+	require.Equal(t, padded.ID, "inv-1")
+	require.NoError(t, padded.IDError)
+	for _, paymentID := range []string{"NULL", "#N/A", "inv-1\u200b", "Mu\u0308ller", `="0042"`} {
+		row := readOnlyPayment(t, paymentHeader+formatRow(t, paymentID, "a", "b", "1"))
+		require.Equal(t, row.ID, paymentID)
+		requireErrorPrefix(t, row.IDError, fmt.Sprintf("line 2: id %+q", paymentID))
+	}
 }

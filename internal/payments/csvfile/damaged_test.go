@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -127,67 +126,6 @@ func TestDittoMarksDoNotShiftTheColumnsOfARow(t *testing.T) {
 	}
 }
 
-func TestCommentedOutRowIsRefused(t *testing.T) {
-	for text, expected := range map[string]string{
-		paymentHeader + "#1,a,b,1,\n#2,a,b,1,\n3,a,b,1,\n":             "line 2",
-		paymentHeader + "1,a,b,1,\r\n\r\n # 2,a,b,1,\r\n":              "line 4",
-		paymentHeader + "#1001,a,b,1,\n##1002,a,b,1,\n":                "line 3",
-		"reference;id;debtor;creditor;amount\nr;1;a;b;1\n#r;2;a;b;1\n": "line 3",
-	} {
-		_, err := collectPayments(text, euroOptions)
-		requireErrorPrefix(t, err, expected+": the row may be commented out")
-	}
-	_, err := readAccounts(t, "account,member,balance\na,0,1\n#b,0,2\n")
-	requireErrorPrefix(t, err, "line 3: the row may be commented out")
-	for _, rows := range []string{"#1001,a,b,1,\n#1002,a,b,1,\n", "\"#1001\",a,b,1,\n2,a,b,1,#7\n"} {
-		payments, err := collectPayments(paymentHeader+rows, euroOptions)
-		require.NoError(t, err)
-		require.Equal(t, payments[0].ID, "#1001")
-	}
-	accounts, err := readAccounts(t, strings.Join(AccountExportHeadings, ",")+"\n#a,0,1,,open\nb,0,2,,open\n")
-	require.NoError(t, err)
-	require.Equal(t, accounts[0].ID, "#a")
-}
-
-func TestRowCommentedOutWithSlashesIsRefused(t *testing.T) {
-	for rows, expected := range map[string]string{
-		"//1,a,b,1,\n2,a,b,1,\n": "line 2", "1,a,b,1,\n // 2,a,b,1,\n": "line 3", "#1001,a,b,1,\n//#1002,a,b,1,\n": "line 3",
-		"#1001,a,b,1,\n//1002,a,b,1,\n": "line 3",
-	} {
-		_, err := collectPayments(paymentHeader+rows, euroOptions)
-		requireErrorPrefix(t, err, expected+": the row may be commented out")
-	}
-	payments, err := collectPayments("reference,id,debtor,creditor,amount\n\"//FW1\",1,a,b,1\n/INV/7,2,a,b,1\nx//y,3,a,b,1\n/#7,4,a,b,1\n", euroOptions)
-	require.NoError(t, err)
-	require.Equal(t, len(payments), 4)
-	require.Equal(t, payments[0].Reference, "//FW1")
-}
-
-func TestFileWithOnlyCommentedOutRowsPaysNothing(t *testing.T) {
-	payments, err := collectPayments(paymentHeader+"#1001,a,b,1,\n", euroOptions)
-	knownbug.ExpectFailure(t, "W730", func(t testing.TB) {
-		require.Equal(t, err != nil || len(payments) == 0, true)
-	})
-}
-
-func TestUnquotedOrderNumberInAFirstReferenceColumnIsRead(t *testing.T) {
-	const text = "reference,id,debtor,creditor,amount\nRent,1,a,b,1\n\"#4711\",2,a,b,1\n"
-	payments, err := collectPayments(text, euroOptions)
-	require.NoError(t, err)
-	require.Equal(t, payments[1].Reference, "#4711")
-	_, err = collectPayments(strings.ReplaceAll(text, `"`, ""), euroOptions)
-	knownbug.ExpectFailure(t, "H771", func(t testing.TB) { require.NoError(t, err) })
-}
-
-func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
-	const text = "id,debtor,creditor,amount\n1,a,b,1250.00"
-	require.Equal(t, readOnlyPayment(t, text).Amount, 125000)
-	_, err := collectPayments(strings.TrimSuffix(text, "50.00"), euroOptions)
-	knownbug.ExpectFailure(t, "W731", func(t testing.TB) {
-		require.ErrorContains(t, err, "truncated")
-	})
-}
-
 func TestAddressOfTwoLinesIsNoPairOfRows(t *testing.T) {
 	const header = "id,debtor,creditor,name,amount\n"
 	options := euroOptions
@@ -217,6 +155,11 @@ func TestAddressOfTwoLinesIsNoPairOfRows(t *testing.T) {
 		_, err := collectPayments(text, options)
 		require.ErrorContains(t, err, strayQuoteRemedy)
 	}
-	_, err := collectPayments(header+"1,a,b,\"Via Roma,12\nCentro,Milano,MI,Italy\",2.00\n", options)
-	knownbug.ExpectFailure(t, "H866", func(t testing.TB) { require.NoError(t, err) })
+	const ambiguous = header + "1,a,b,\"Via Roma,12\nCentro,Milano,MI,Italy\",2.00\n"
+	_, err := collectPayments(ambiguous, options)
+	require.ErrorContains(t, err, "--expected-count")
+	options.ExpectedCount = new(1)
+	payments, err := collectPayments(ambiguous, options)
+	require.NoError(t, err)
+	require.Equal(t, payments[0].Amount, 200)
 }

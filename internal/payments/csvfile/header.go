@@ -21,6 +21,7 @@ var separators = []rune{',', ';', '\t', '|'}
 // column describes one column of a CSV file.
 type column struct {
 	name string
+	kind valueKind
 	// aliases are other headings, in lower case and without punctuation.
 	aliases    []string
 	isOptional bool

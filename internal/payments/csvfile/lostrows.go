@@ -56,7 +56,10 @@ func (h *header) resemblesRow(columns []column, text string) bool {
 	})
 }
 
-const strayQuoteRemedy = "double a quote that is a part of a value, and enclose that value in quotes"
+const (
+	strayQuoteRemedy = "double a quote that is a part of a value, and enclose that value in quotes"
+	lineBreakRemedy  = strayQuoteRemedy + "; if it is one value, remove its line breaks or pass --expected-count to submit"
+)
 
 // refuseEnclosedRows refuses a field in which two stray quotes have enclosed a row, or the line break between two.
 func (h *header) refuseEnclosedRows(columns []column, fields []string, rawRow []byte, line int) error {
@@ -72,7 +75,7 @@ func (h *header) refuseEnclosedRows(columns []column, fields []string, rawRow []
 				continue
 			}
 			if h.fillsRequiredColumns(columns, enclosed) && slices.ContainsFunc(enclosed, amountLikePattern.MatchString) {
-				return paymentfile.NewError(line, "", "column %d holds the row %.40q; %s", index+1, text, strayQuoteRemedy)
+				return paymentfile.NewError(line, "", "column %d holds the row %.40q; %s", index+1, text, lineBreakRemedy)
 			}
 		}
 		// Each of two joined rows would have separators both inside and outside this field, and space them alike.
@@ -81,7 +84,7 @@ func (h *header) refuseEnclosedRows(columns []column, fields []string, rawRow []
 		}
 		rowEnd, rowStart := h.splitUnquoted(firstLine), h.splitUnquoted(field[strings.LastIndexByte(field, '\n')+1:])
 		if len(rowStart) > index && h.isRow(columns, slices.Concat(fields[:index], rowEnd)) && h.isRow(columns, slices.Concat(rowStart, fields[index+1:])) {
-			return paymentfile.NewError(line, "", "column %d holds the end of one row and the start of another; %s", index+1, strayQuoteRemedy)
+			return paymentfile.NewError(line, "", "column %d holds the end of one row and the start of another; %s", index+1, lineBreakRemedy)
 		}
 	}
 	return nil

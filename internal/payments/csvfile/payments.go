@@ -29,17 +29,17 @@ const (
 )
 
 var paymentColumns = []column{
-	idColumn:             {name: "id", aliases: []string{"paymentid"}},
-	debtorColumn:         {name: "debtor", aliases: []string{"debtoraccount", "debtoriban"}},
-	creditorColumn:       {name: "creditor", aliases: []string{"creditoraccount", "creditoriban"}},
-	amountColumn:         {name: "amount", hasCurrency: true},
+	idColumn:             {name: "id", kind: kindIdentifier, aliases: []string{"paymentid"}},
+	debtorColumn:         {name: "debtor", kind: kindIdentifier, aliases: []string{"debtoraccount", "debtoriban"}},
+	creditorColumn:       {name: "creditor", kind: kindIdentifier, aliases: []string{"creditoraccount", "creditoriban"}},
+	amountColumn:         {name: "amount", kind: kindNumber, hasCurrency: true},
 	referenceColumn:      {name: "reference", isOptional: true},
-	dateColumn:           {name: "date", aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true},
-	uetrColumn:           {name: "uetr", isOptional: true},
-	endToEndIDColumn:     {name: "end_to_end_id", isOptional: true},
-	instructionIDColumn:  {name: "instruction_id", aliases: []string{"instrid"}, isOptional: true},
-	transactionIDColumn:  {name: "transaction_id", aliases: []string{"txid"}, isOptional: true},
-	creditorMemberColumn: {name: "expected_creditor_member", aliases: []string{"creditormember"}, isOptional: true},
+	dateColumn:           {name: "date", kind: kindIdentifier, aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true},
+	uetrColumn:           {name: "uetr", kind: kindIdentifier, isOptional: true},
+	endToEndIDColumn:     {name: "end_to_end_id", kind: kindIdentifier, isOptional: true},
+	instructionIDColumn:  {name: "instruction_id", kind: kindIdentifier, aliases: []string{"instrid"}, isOptional: true},
+	transactionIDColumn:  {name: "transaction_id", kind: kindIdentifier, aliases: []string{"txid"}, isOptional: true},
+	creditorMemberColumn: {name: "expected_creditor_member", kind: kindIdentifier, aliases: []string{"creditormember"}, isOptional: true},
 	purposeColumn:        {name: "purpose", isOptional: true},
 	currencyColumn,
 }
@@ -88,7 +88,13 @@ func ReadPayments(input io.Reader, options paymentfile.Options, visit func(payme
 		if titleError != nil && transfer.Date == 0 {
 			return paymentfile.NewError(titleLine, "", "the title has a date, and line %d has none: %v, or delete the title", r.line, titleError)
 		}
-		return visit(paymentfile.Payment{Transfer: transfer, Line: r.line, MisreadID: r.misreadID, HasVersion3Member: hasVersion3Heading && transfer.HasCreditorMember})
+		return visit(paymentfile.Payment{
+			Transfer:          transfer,
+			Line:              r.line,
+			IDError:           paymentfile.CheckNewID(transfer.ID, r.line, "id"),
+			MisreadID:         r.misreadID,
+			HasVersion3Member: hasVersion3Heading && transfer.HasCreditorMember,
+		})
 	})
 }
 

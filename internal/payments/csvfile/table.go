@@ -7,10 +7,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
 )
@@ -33,163 +31,164 @@ type row struct {
 	isQuotedAsText func(columnIndex int) bool
 }
 
+// tableReader reads the rows below a header.
+type tableReader struct {
+	header
+	columns []column
+	options paymentfile.Options
+	// unnamedIndexes are the fields without a heading that must be empty.
+	unnamedIndexes   []int
+	checkRowCurrency func(fields []string, line int) error
+	checkSplitAmount func(fields []string, rawRow []byte, line int) error
+	truncation       *truncationCheck
+
+	input  *paymentfile.BoundedReader
+	parser *csv.Reader
+	// rawText holds the bytes that parser has read beyond the current record.
+	rawText bytes.Buffer
+
+	// fields, rawRow and current describe the current record, and are valid until the next one is read.
+	fields  []string
+	rawRow  []byte
+	current row
+}
+
 // readRows calls visit with each row below h that is not blank. It refuses every currency but options.Currency, and
 // every value outside columns and options.IgnoredColumns.
 func readRows(input *bufio.Reader, h header, columns []column, options paymentfile.Options, visit func(row) error) error {
-	ignoredHeadings, currency := options.IgnoredColumns, options.Currency
-	h.mapColumns(columns, ignoredHeadings)
-	if err := h.validate(columns, ignoredHeadings); err != nil {
+	h.mapColumns(columns, options.IgnoredColumns)
+	if err := h.validate(columns, options.IgnoredColumns); err != nil {
 		return err
 	}
-	unnamedIndexes := slices.DeleteFunc(h.listUnknownFields(), func(index int) bool { return isIgnored(h.headings[index], ignoredHeadings) })
-	if err := h.checkHeaderCurrency(columns, currency); err != nil {
+	if err := h.checkHeaderCurrency(columns, options.Currency); err != nil {
 		return err
 	}
-	checkRowCurrency, checkSplitAmount := h.newRowCurrencyCheck(currency), h.newSplitAmountCheck(columns, options)
-	checkHashComment, checkSlashComment := h.newCommentCheck("#"), h.newCommentCheck("//")
-	var rawText bytes.Buffer
-	tail := &paymentfile.BoundedReader{Input: io.TeeReader(input, &rawText)}
-	reader := csv.NewReader(tail)
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = h.separator, -1, true
-	reader.TrimLeadingSpace = h.separator != '\t'
-	current := row{line: h.line, values: make([]string, len(columns))}
-	var fields []string
-	var rawRow []byte
-	current.isQuotedAsText = func(columnIndex int) bool { return isQuotedAsText(reader, rawRow, fields, h.fieldIndexes[columnIndex]) }
+	table := newTableReader(input, h, columns, options)
 	for {
-		rowOffset := reader.InputOffset()
-		tail.Limit = rowOffset + maxRowSize
-		var err error
-		if fields, err = reader.Read(); err != nil {
-			return convertCSVError(err, h.line, current.line)
+		if err := table.readRecord(); err != nil {
+			return convertCSVError(err, h.line, table.current.line)
 		}
-		rawRow = rawText.Next(int(reader.InputOffset() - rowOffset))
-		// Each part of a concatenated file may begin with a byte-order mark.
-		current.misreadID = ""
-		if rest, hasMark := strings.CutPrefix(fields[0], "\ufeff"); hasMark && !h.keepsSpaces {
-			if h.fieldIndexes[0] == 0 {
-				current.misreadID = getValue(fields, 0)
-			}
-			fields[0] = rest
-		}
-		line, _ := reader.FieldPos(0)
-		current.line = h.line + line
-		if !slices.ContainsFunc(fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {
+		if !slices.ContainsFunc(table.fields, func(field string) bool { return strings.TrimSpace(field) != "" }) {
 			continue
 		}
-		// Even an empty extra field is refused: it is how 12,50 looks between commas.
-		if len(fields) > len(h.headings) {
-			return paymentfile.NewError(current.line, "", "the row has %d fields but the header has %d; enclose a value that contains %q in quotes",
-				len(fields), len(h.headings), h.separator)
-		}
-		if tail.EndsWithinLine(reader.InputOffset()) {
-			if len(fields) < len(h.headings) {
-				return paymentfile.NewError(current.line, "", "the file ends after %d of the row's %d fields; it may be truncated", len(fields), len(h.headings))
-			}
-			if err := h.refuseAppendedRows(columns, fields[len(fields)-1], current.line); err != nil {
-				return err
-			}
-		}
-		for index, fieldIndex := range h.fieldIndexes {
-			if current.values[index] = getValue(fields, fieldIndex); h.keepsSpaces && fieldIndex >= 0 && fieldIndex < len(fields) {
-				current.values[index] = unescapeFormulas(fields[fieldIndex])
-			}
-			if reader.InputOffset()-rowOffset > maxSharedRowSize {
-				current.values[index] = strings.Clone(current.values[index])
-			}
-		}
-		if err := cmp.Or(checkSlashComment(fields[0], rawRow, current.line), checkHashComment(fields[0], rawRow, current.line),
-			h.refuseJoinedFields(fields, current.line), checkSplitAmount(fields, rawRow, current.line), checkRowCurrency(fields, current.line)); err != nil {
-			return err
-		}
-		for _, index := range unnamedIndexes {
-			if index >= len(fields) {
-				break
-			}
-			if value := getValue(fields, index); value != "" {
-				return paymentfile.NewError(current.line, "", `column %d has the value %.40q but no heading; name it, or pass --ignore-column ""`, index+1, value)
-			}
-		}
-		if err := cmp.Or(visit(current), h.refuseEnclosedRows(columns, fields, rawRow, current.line)); err != nil {
-			return paymentfile.LocateError(err, current.line)
+		if err := table.visitRecord(visit); err != nil {
+			return paymentfile.LocateError(err, table.current.line)
 		}
 	}
 }
 
-// newCommentCheck returns a function that refuses a row that begins with more unquoted copies of marker than another row. Such a row
-// may be commented out, but skipping it would lose a payment whose ID is #1001. An export has no comments.
-func (h *header) newCommentCheck(marker string) func(firstField string, rawRow []byte, line int) error {
-	firstLine, expectedCount := 0, 0
-	return func(firstField string, rawRow []byte, line int) error {
-		markerCount := strings.Count(strings.TrimSuffix(firstField, strings.TrimLeft(firstField, marker+" ")), marker)
-		if h.keepsSpaces || bytes.HasPrefix(bytes.TrimSpace(rawRow), []byte(`"`)) {
-			markerCount = 0
-		}
-		if firstLine == 0 {
-			firstLine, expectedCount = line, markerCount
-		}
-		if markerCount == expectedCount {
-			return nil
-		}
-		if markerCount < expectedCount {
-			line = firstLine
-		}
-		return paymentfile.NewError(line, "", "the row may be commented out, but CSV has no comments; delete it, or enclose each first value that begins with '%s' in quotes", marker)
+func newTableReader(input io.Reader, h header, columns []column, options paymentfile.Options) *tableReader {
+	isIgnoredField := func(index int) bool { return isIgnored(h.headings[index], options.IgnoredColumns) }
+	t := &tableReader{
+		header:           h,
+		columns:          columns,
+		options:          options,
+		unnamedIndexes:   slices.DeleteFunc(h.listUnknownFields(), isIgnoredField),
+		checkRowCurrency: h.newRowCurrencyCheck(options.Currency),
+		checkSplitAmount: h.newSplitAmountCheck(columns, options),
+		truncation:       h.newTruncationCheck(columns, options),
+		current:          row{line: h.line, values: make([]string, len(columns))},
 	}
+	t.input = &paymentfile.BoundedReader{Input: io.TeeReader(input, &t.rawText)}
+	t.parser = csv.NewReader(t.input)
+	t.parser.Comma = h.separator
+	t.parser.FieldsPerRecord = -1
+	t.parser.ReuseRecord = true
+	t.parser.TrimLeadingSpace = h.separator != '\t'
+	t.current.isQuotedAsText = func(columnIndex int) bool {
+		return isQuotedAsText(t.parser, t.rawRow, t.fields, t.fieldIndexes[columnIndex])
+	}
+	return t
 }
 
-var (
-	// amountTailPattern matches what can follow a comma in an amount.
-	amountTailPattern     = regexp.MustCompile(`^\d`)
-	groupedDecimalPattern = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}\.\d+$`)
-)
-
-// isOneAmount reports whether text, which has a comma, reads as an amount in any currency, also with a trailing sign.
-func isOneAmount(text string, options paymentfile.Options) bool {
-	const signsAndSpaces = "-−+ "
-	text = strings.TrimRight(text, signsAndSpaces)
-	if number := strings.TrimRightFunc(text, isCurrencyCharacter); namesCurrency(text[len(number):]) {
-		text = strings.TrimRight(strings.TrimSpace(number), signsAndSpaces)
+func (t *tableReader) readRecord() (err error) {
+	rowOffset := t.parser.InputOffset()
+	t.input.Limit = rowOffset + maxRowSize
+	t.fields, err = t.parser.Read()
+	if err != nil {
+		return err
 	}
-	for _, separator := range [...]byte{'.', cmp.Or(options.DecimalSeparator, ',')} {
-		options.DecimalSeparator = separator
-		if _, err := parseAmount(text, options); err == nil {
-			return true
+	t.rawRow = t.rawText.Next(int(t.parser.InputOffset() - rowOffset))
+	line, _ := t.parser.FieldPos(0)
+	t.current.line = t.line + line
+	// Each part of a concatenated file may begin with a byte-order mark.
+	t.current.misreadID = ""
+	if rest, hasMark := strings.CutPrefix(t.fields[0], "\ufeff"); hasMark && !t.keepsSpaces {
+		if t.fieldIndexes[0] == 0 {
+			t.current.misreadID = getValue(t.fields, 0)
 		}
+		t.fields[0] = rest
 	}
-	return groupedDecimalPattern.MatchString(text) || scientificNotationPattern.MatchString(text)
+	return nil
 }
 
-// newSplitAmountCheck returns a function that refuses a row whose amount and next field, as written in rawRow, also
-// read as one amount. The count of fields does not show that if the row leaves out empty fields at its end.
-func (h *header) newSplitAmountCheck(columns []column, options paymentfile.Options) func(fields []string, rawRow []byte, line int) error {
-	columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.hasCurrency })
-	amountIndex := h.fieldIndexes[columnIndex]
-	return func(fields []string, rawRow []byte, line int) error {
-		if h.separator != ',' || amountIndex+1 >= len(fields) || !amountTailPattern.MatchString(fields[amountIndex+1]) ||
-			!h.isCompleteAfterJoin(columns, fields, amountIndex) {
-			return nil
-		}
-		joined := fields[amountIndex] + "," + fields[amountIndex+1]
-		if isOneAmount(strings.TrimSpace(joined), options) && bytes.Contains(rawRow, []byte(joined)) {
-			return paymentfile.NewError(line, columns[columnIndex].name, "%.40q: ambiguous, because the comma could be a part of it or begin column %d; enclose the %s in quotes",
-				joined, amountIndex+2, columns[columnIndex].name)
-		}
+// visitRecord checks the current record, and passes it to visit.
+func (t *tableReader) visitRecord(visit func(row) error) error {
+	line := t.current.line
+	// Even an empty extra field is refused: it is how 12,50 looks between commas.
+	if len(t.fields) > len(t.headings) {
+		return paymentfile.NewError(line, "", "the row has %d fields but the header has %d; enclose a value that contains %q in quotes",
+			len(t.fields), len(t.headings), t.separator)
+	}
+	err := cmp.Or(
+		refuseComment(t.fields[0], t.rawRow, line),
+		t.checkRowEnd(),
+		t.refuseJoinedFields(t.fields, line),
+		t.checkSplitAmount(t.fields, t.rawRow, line),
+		t.checkRowCurrency(t.fields, line),
+		t.refuseUnnamedValues(),
+	)
+	if err != nil {
+		return err
+	}
+	t.setValues()
+	if err := visit(t.current); err != nil {
+		return err
+	}
+	// A row that stray quotes have enclosed would be missing from the count.
+	if t.options.ExpectedCount != nil {
 		return nil
 	}
+	return t.refuseEnclosedRows(t.columns, t.fields, t.rawRow, line)
 }
 
-// isCompleteAfterJoin reports whether each required column would have a value if fields[amountIndex] and the next field were one.
-func (h *header) isCompleteAfterJoin(columns []column, fields []string, amountIndex int) bool {
-	for index, c := range columns {
-		if c.isOptional || h.fieldIndexes[index] <= amountIndex {
-			continue
+// checkRowEnd refuses a last row without a line break that shows damage.
+func (t *tableReader) checkRowEnd() error {
+	line := t.current.line
+	lastValue := getValue(t.fields, len(t.headings)-1)
+	if !t.input.EndsWithinLine(t.parser.InputOffset()) {
+		t.truncation.addRow(lastValue)
+		return nil
+	}
+	if len(t.fields) < len(t.headings) {
+		return paymentfile.NewError(line, "", "the file ends after %d of the row's %d fields; it may be truncated", len(t.fields), len(t.headings))
+	}
+	return cmp.Or(t.refuseAppendedRows(t.columns, t.fields[len(t.fields)-1], line), t.truncation.checkLastRow(lastValue, t.rawRow, line))
+}
+
+func (t *tableReader) refuseUnnamedValues() error {
+	for _, index := range t.unnamedIndexes {
+		if index >= len(t.fields) {
+			break
 		}
-		if value := getValue(fields, h.fieldIndexes[index]+1); value == "" || c.isInteger && !isDigits(strings.TrimSuffix(value, ".0")) {
-			return false
+		if value := getValue(t.fields, index); value != "" {
+			return paymentfile.NewError(t.current.line, "", `column %d has the value %.40q but no heading; name it, or pass --ignore-column ""`, index+1, value)
 		}
 	}
-	return true
+	return nil
+}
+
+func (t *tableReader) setValues() {
+	for index, fieldIndex := range t.fieldIndexes {
+		value := getValue(t.fields, fieldIndex)
+		if t.keepsSpaces && fieldIndex >= 0 && fieldIndex < len(t.fields) {
+			value = unescapeFormulas(t.fields[fieldIndex])
+		}
+		if len(t.rawRow) > maxSharedRowSize {
+			value = strings.Clone(value)
+		}
+		t.current.values[index] = value
+	}
 }
 
 // convertCSVError returns nil at the end of the file. previousLine is where the last valid row began.
@@ -212,73 +211,4 @@ func getValue(fields []string, index int) string {
 		return ""
 	}
 	return unescapeFormulas(strings.TrimSpace(fields[index]))
-}
-
-var scientificNotationPattern = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[Ee]\+[0-9]+$`)
-
-// refuseRoundedIDs refuses IDs that a spreadsheet has converted to numbers such as 1.23457E+11. The
-// lost digits could make two payments one, or let one settle again under a new ID.
-func (r row) refuseRoundedIDs(columns []column, columnIndexes ...int) error {
-	for _, index := range columnIndexes {
-		if value := r.values[index]; strings.Contains(value, "+") && scientificNotationPattern.MatchString(value) {
-			return paymentfile.NewError(r.line, columns[index].name, "%q was rounded by a spreadsheet; format the column as text and enter it again", value)
-		}
-	}
-	return nil
-}
-
-var zeroFractionPattern = regexp.MustCompile(`^([1-9].*|0)[.,]00?$`)
-
-// isFormattedInteger reports whether text is an integer with decimal places, such as 1001.0 or 1.001,00.
-func isFormattedInteger(text string) bool {
-	if !strings.HasSuffix(text, "0") || !strings.ContainsAny(text, ".,") {
-		return false
-	}
-	match := zeroFractionPattern.FindStringSubmatch(text)
-	if match == nil {
-		return false
-	}
-	_, isInteger := removeGrouping(match[1])
-	return isInteger && !strings.Contains(match[1], text[len(match[1]):][:1])
-}
-
-// refuseFormattedID refuses a payment ID such as 1001.0, which would settle beside 1001, unless quotes mark it as text.
-func (r row) refuseFormattedID() error {
-	value := r.values[idColumn]
-	if !isFormattedInteger(value) || r.isQuotedAsText(idColumn) {
-		return nil
-	}
-	remedy := "enclose it in double quotes with a text editor"
-	if strings.ContainsFunc(value, isQuotedByWriters) {
-		remedy += ", put a space before them, use a separator other than a tab"
-	}
-	return paymentfile.NewError(r.line, "id", "%.40q: ambiguous, because a spreadsheet may have added the decimal places, and another ID pays again; "+
-		"write the ID as it was first submitted; if that includes them, %s, and leave another value of the row unquoted", value, remedy)
-}
-
-// isQuotedByWriters reports whether a spreadsheet may quote a field because of character, whatever the separator is.
-func isQuotedByWriters(character rune) bool { return character == ',' || unicode.IsSpace(character) }
-
-// isQuotedAsText reports whether fields[index] of rawRow, the record that reader has just read, has optional quotes
-// that another value lacks. A writer that quotes every field says nothing about its type.
-func isQuotedAsText(reader *csv.Reader, rawRow []byte, fields []string, index int) bool {
-	firstLine, _ := reader.FieldPos(0)
-	lines := bytes.Split(rawRow, []byte("\n"))
-	lines = lines[slices.IndexFunc(lines, func(line []byte) bool { return len(line) > 0 && string(line) != "\r" }):]
-	isQuoted := func(index int) bool {
-		line, column := reader.FieldPos(index)
-		return lines[line-firstLine][column-1] == '"'
-	}
-	line, column := reader.FieldPos(index)
-	// No spreadsheet writes a space before the quotes.
-	followsSpace := bytes.HasSuffix(lines[line-firstLine][:column-1], []byte(" "))
-	if !isQuoted(index) || strings.ContainsFunc(fields[index], isQuotedByWriters) && !followsSpace {
-		return false
-	}
-	for other, field := range fields {
-		if field != "" && !isQuoted(other) {
-			return true
-		}
-	}
-	return false
 }

@@ -24,11 +24,18 @@ func NewWriter(output io.Writer) *Writer {
 	return &Writer{buffer: buffer, writer: csv.NewWriter(buffer)}
 }
 
-// WriteRow writes one row. A negative number such as -12.50 stays a number.
+// WriteRow writes one row. A negative number such as -12.50 stays a number. A first field that begins with a
+// comment marker is quoted, as the readers require.
 func (w *Writer) WriteRow(fields ...string) error {
 	w.fields = w.fields[:0]
 	for _, field := range fields {
 		w.fields = append(w.fields, escapeFormulas(field))
+	}
+	if len(fields) > 0 && findCommentMarker(w.fields[0]) != "" {
+		// csv.Writer cannot be told to quote a field. The buffer keeps any error for Flush.
+		w.writer.Flush()
+		_, _ = w.buffer.WriteString(`"` + strings.ReplaceAll(w.fields[0], `"`, `""`) + `"`)
+		w.fields[0] = ""
 	}
 	return w.writer.Write(w.fields)
 }

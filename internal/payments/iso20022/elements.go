@@ -4,10 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/xml"
-	"regexp"
+	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
 )
@@ -22,14 +21,6 @@ const (
 		"DbtrAcct/Tp DbtrAcct/Ccy DbtrAcct/Nm DbtrAcct/Prxy DbtrAcct/Id/Othr/SchmeNm DbtrAcct/Id/Othr/Issr " +
 		"CdtrAcct/Tp CdtrAcct/Ccy CdtrAcct/Nm CdtrAcct/Prxy CdtrAcct/Id/Othr/SchmeNm CdtrAcct/Id/Othr/Issr"
 )
-
-// documentName is the root of every ISO 20022 message, unless an envelope replaces it.
-const documentName = "Document"
-
-// messageOnlyElements begin a message or refer to a payment, so they are no part of an envelope.
-var messageOnlyElements = strings.Fields("GrpHdr Assgnmt PmtId OrgnlMsgId OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR")
-
-var messageTagPattern = regexp.MustCompile(`<([\w.-]+:)?(` + strings.Join(messageOnlyElements, "|") + `)[\s>]`)
 
 // elementTrees holds the accepted elements of each type of message. The keys of its paths are their prefixes.
 var elementTrees = map[*messageLayout]*elementNode{
@@ -88,6 +79,7 @@ type namedMember struct {
 // payment. It hides the elements in ignoredNames.
 type elementChecker struct {
 	reader       *pacsReader
+	envelope     *envelopeChecker
 	member       int
 	ignoredNames []string
 	// ignoredDepth is the length of the path of the open ignored element, or zero.
@@ -102,15 +94,12 @@ type elementChecker struct {
 	receivers []namedMember
 	// debtorError is set while the open return names another member as its debtor, and no member as DbtrAgt.
 	debtorError error
-	// documentContent is the first child of the last documentName, and documentStartCount the number of messages
-	// before that element.
-	documentContent    xmlField
-	documentStartCount int
 }
 
 // newElementChecker also makes reader pass each payment to the checker first.
 func newElementChecker(reader *pacsReader, options paymentfile.Options) *elementChecker {
-	c, visit := &elementChecker{reader: reader, member: options.Member, ignoredNames: options.IgnoredElements}, reader.visit
+	c := &elementChecker{reader: reader, envelope: newEnvelopeChecker(&reader.dates), member: options.Member, ignoredNames: options.IgnoredElements}
+	visit := reader.visit
 	reader.visit = func(completed paymentfile.Payment) error {
 		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed)); err != nil {
 			return err
@@ -125,53 +114,77 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 	name := path[len(path)-1]
 	if c.ignoredDepth > 0 || slices.Contains(c.ignoredNames, name) {
 		c.ignoredDepth = cmp.Or(c.ignoredDepth, len(path))
+		c.envelope.isLeaf = false
 		return nil
 	}
 	if err := c.reader.startElement(path, attributes, line); err != nil {
 		return err
 	}
+	isDescriptive := false
 	switch {
 	case c.reader.messageDepth == len(path):
-		c.nodes, c.receivers = append(c.nodes[:0], elementTrees[c.reader.layout]), nil
+		c.nodes = append(c.nodes[:0], elementTrees[c.reader.layout])
+		c.receivers = nil
+		c.envelope.countMessage(path, c.reader.layout)
 	case c.reader.messageDepth > 0:
 		c.nodes = c.nodes[:len(path)-c.reader.messageDepth]
 		node := c.nodes[len(c.nodes)-1]
 		if !node.isDescriptive {
 			node = node.children[name]
 		}
-		if c.nodes = append(c.nodes, node); node == nil {
-			return c.newRefusal(path, line, "is not supported, and could change whether, when or to whom money moves")
+		if node == nil {
+			return c.newRefusal(path, line, unsupportedProblem)
 		}
-	case len(path) > 1 && slices.Contains(messageOnlyElements, name):
-		return newOtherMessageError(line, path[len(path)-2])
-	case getAncestor(path, 1) == documentName && c.documentContent.line == 0:
-		c.documentContent = xmlField{name: name, line: line}
+		c.nodes = append(c.nodes, node)
+		isDescriptive = node.isDescriptive
+	default:
+		if err := c.envelope.startElement(path, line); err != nil {
+			return err
+		}
+		isDescriptive = c.envelope.descriptiveDepth > 0
 	}
-	if name == documentName && c.reader.messageDepth == 0 {
-		c.documentContent, c.documentStartCount = xmlField{}, c.reader.messageCount
+	if isDescriptive {
+		return nil
+	}
+	return c.checkAttributes(name, attributes, line)
+}
+
+// knownAttributes are read, or describe only the markup.
+var knownAttributes = strings.Fields("Ccy xmlns schemaLocation noNamespaceSchemaLocation lang space version Version Id id")
+
+// checkAttributes refuses an unknown attribute, unless ignoredNames holds its name after "@".
+func (c *elementChecker) checkAttributes(elementName string, attributes []xml.Attr, line int) error {
+	for _, attribute := range attributes {
+		if attribute.Name.Space == "xmlns" || attribute.Name.Space == "xsi" || slices.Contains(knownAttributes, attribute.Name.Local) {
+			continue
+		}
+		if name := fmt.Sprintf("@%.*s", maxXMLNameSize, attribute.Name.Local); !slices.Contains(c.ignoredNames, name) {
+			return newRefusal([]string{elementName, name}, line, unsupportedProblem)
+		}
 	}
 	return nil
 }
 
 func (c *elementChecker) checkText(path []string, text []byte, line int) error {
-	switch name := cmp.Or(getAncestor(path, 0), "the file"); {
-	case c.ignoredDepth > 0 || c.reader.messageDepth > 0:
-	case messageTagPattern.Match(text):
-		return paymentfile.NewError(line, name, "has a message as text, which is not read; write it without CDATA or escapes, or pass --ignore-element")
-	case hasBase64Message(text):
-		return paymentfile.NewError(line, name, "has a message or an archive in Base64, which is not read; decode it, or pass --ignore-element")
-	case len(path) == 0 && bytes.ContainsFunc(text, func(character rune) bool { return unicode.In(character, unicode.Letter, unicode.Digit) }):
-		return paymentfile.NewError(line, name, "has the text %.40q outside its XML documents; submit a part in another format or encoding separately", bytes.TrimSpace(text))
+	if c.ignoredDepth > 0 || c.reader.messageDepth > 0 {
+		return nil
 	}
-	return nil
+	return c.envelope.checkText(path, text, line)
 }
 
 func newOtherMessageError(line int, name string) error {
 	return paymentfile.NewError(line, name, "is not a pacs.008 or pacs.004 message")
 }
 
+const unsupportedProblem = "is not supported, and could change whether, when or to whom money moves"
+
+func newRefusal(path []string, line int, problem string) error {
+	return paymentfile.NewError(line, strings.Join(path, "/"), "%s; to pay without it, pass --ignore-element %s", problem, path[len(path)-1])
+}
+
+// newRefusal names an element of the open message by its path within that message.
 func (c *elementChecker) newRefusal(path []string, line int, problem string) error {
-	return paymentfile.NewError(line, strings.Join(path[c.reader.messageDepth:], "/"), "%s; to pay without it, pass --ignore-element %s", problem, path[len(path)-1])
+	return newRefusal(path[c.reader.messageDepth:], line, problem)
 }
 
 func (c *elementChecker) endElement(path []string, text []byte, line int) error {
@@ -199,11 +212,8 @@ func isAccount(name string) bool { return name == "DbtrAcct" || name == "CdtrAcc
 
 func (c *elementChecker) checkValue(path []string, value []byte, line int) error {
 	switch name, parent := getAncestor(path, 0), getAncestor(path, 1); {
-	case name == "CpyDplct" && parent == "AppHdr" && string(value) != "DUPL":
-		return c.newRefusal(path, line, "is not DUPL, so the message is a copy for information")
-	case name == documentName && c.documentContent.line > 0 && c.reader.messageCount == c.documentStartCount:
-		return newOtherMessageError(c.documentContent.line, c.documentContent.name)
 	case c.reader.messageDepth == 0:
+		return c.envelope.endElement(path, string(value), line)
 	case name == "SttlmMtd" && getAncestor(path, 2) == "GrpHdr" && string(value) == "COVE":
 		return c.newRefusal(path, line, "is COVE, so a separate cover payment moves the money")
 	case name == "GrpRtr" && string(value) != "false" && string(value) != "0":

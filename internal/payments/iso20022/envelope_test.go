@@ -15,7 +15,7 @@ import (
 func TestMessageOfAnyOtherKindIsRefused(t *testing.T) {
 	for other, expected := range map[string]string{
 		"<CxlTx><MsgHdr/><PmtId><TxId>tx-1</TxId></PmtId></CxlTx>": "line 10: CxlTx is not a pacs.008",
-		"<Document><SysEvtNtfctn/></Document>":                     "line 10: SysEvtNtfctn is not a pacs.008",
+		"<Document><SysEvtNtfctn/></Document>":                     "line 10: Envelope/Document/SysEvtNtfctn is not supported",
 	} {
 		text := "<Envelope><MsgHdr/>" + editMessage() + other + "</Envelope>"
 		_, err := collectPayments(text, euroOptions)
@@ -34,12 +34,11 @@ func TestMessageInTheTextOfAnEnvelopeIsRefused(t *testing.T) {
 	for _, body := range []string{"<![CDATA[" + returnMessage + "]]><Trailer/>", "&lt;p:PmtRtr>&lt;p:GrpHdr>"} {
 		text := "<Envelope><Body>" + body + "</Body>" + editMessage() + "</Envelope>"
 		_, err := collectPayments(text, euroOptions)
-		requireErrorPrefix(t, err, "line 1: Body has a message as text")
+		requireErrorPrefix(t, err, "line 1: Envelope/Body is not supported")
 		payments, err := collectPayments(text, options)
 		require.NoError(t, err)
 		require.Equal(t, len(payments), 1)
 	}
-	require.Equal(t, readOnlyPayment(t, "<Envelope><Note><![CDATA[<b>Document</b>]]></Note>"+editMessage()+"</Envelope>").ID, "tx-1")
 }
 
 func TestBase64MessageInAnEnvelopeIsRefused(t *testing.T) {
@@ -56,16 +55,14 @@ func TestBase64MessageInAnEnvelopeIsRefused(t *testing.T) {
 		encoded, encoded[:10] + "&#13;\n\t " + encoded[10:], "<![CDATA[" + encoded + "]]>", encodeText(encodeUTF16(t, returnMessage)), encodeText(compressed.String()),
 	} {
 		_, err := collectPayments(formatEnvelope(body), euroOptions)
-		requireErrorPrefix(t, err, "line 1: Body has a message or an archive in Base64")
+		requireErrorPrefix(t, err, "line 1: Envelope/Body is not supported")
 		payments, err := collectPayments(formatEnvelope(body), options)
 		require.NoError(t, err)
 		require.Equal(t, len(payments), 1)
 	}
 	signature := make([]byte, 4096)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(signature) // It never fails.
-	for _, body := range []string{encodeText(string(signature)), encodeText("<html>Invoice</html>"), "Payments of January"} {
-		require.Equal(t, readOnlyPayment(t, formatEnvelope(body)).ID, "tx-1")
-	}
+	require.Equal(t, readOnlyPayment(t, formatEnvelope("<Signature><Value>"+encodeText(string(signature))+"</Value></Signature>")).ID, "tx-1")
 }
 
 func TestAppendedPartOfAnotherKindIsRefused(t *testing.T) {
@@ -77,4 +74,57 @@ func TestAppendedPartOfAnotherKindIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "outside its XML documents")
 	}
 	require.Equal(t, readOnlyPayment(t, editMessage()+"\n$\n<!-- end -->\n").ID, "tx-1")
+}
+
+func formatBulkFile(header string, messages ...string) string {
+	return `<f:SCTIcfBlkCredTrf xmlns:f="urn:bulk"><f:SndgInst>AAAADEFF</f:SndgInst><f:FType>ICF</f:FType>` + header +
+		strings.Join(messages, "") + "</f:SCTIcfBlkCredTrf>"
+}
+
+func TestEnvelopeThatCouldStopAPaymentIsRefusedByName(t *testing.T) {
+	for _, test := range []struct{ header, name, problem string }{
+		{"<f:TstCode>T</f:TstCode>", "TstCode", `is "T", expected P`},
+		{"<f:TstCode/>", "TstCode", `is "", expected P`},
+		{"<f:NumCTBlk>2</f:NumCTBlk>", "NumCTBlk", "is 2, but the file has 1"},
+		{"<f:NumCTBlk>0</f:NumCTBlk>", "NumCTBlk", "is 0, but the file has 1"},
+		{"<f:NumCTBlk>one</f:NumCTBlk>", "NumCTBlk", `is "one", expected a number`},
+		{"<f:NumRFRBlk>1</f:NumRFRBlk>", "NumRFRBlk", "is 1, but the file has 0"},
+		{"<f:NumPCRBlk>1</f:NumPCRBlk>", "NumPCRBlk", "is 1, but the file has 0"},
+		{"<PyldDesc><ApplSpcfcs><TtlNbOfDocs>2</TtlNbOfDocs></ApplSpcfcs></PyldDesc>", "TtlNbOfDocs", "is 2"},
+		{"<NetworkInfo><Service>swift.finplus!pf</Service></NetworkInfo>", "Service", "is the test service"},
+		{"<MessageContext>Copy</MessageContext>", "MessageContext", `is "Copy"`},
+		{"<AppHdr><BizPrcgDt>2027-01-14T08:00:00Z</BizPrcgDt></AppHdr>", "BizPrcgDt", "2027-01-14 is after the business day"},
+		{"<Header><Environment>UAT</Environment></Header>", "Environment", "is not supported"},
+		{"<DoNotProcess/>", "DoNotProcess", "is not supported"},
+		{"<Remark>on hold<MsgId>1</MsgId></Remark>", "Remark", "is not supported"},
+		{`<Header test="true"/>`, "@test", "is not supported"},
+	} {
+		t.Run(test.header, func(t *testing.T) {
+			text := formatBulkFile(test.header, editMessage())
+			_, err := collectPayments(text, euroOptions)
+			require.ErrorContains(t, err, test.name+" "+test.problem)
+			require.ErrorContains(t, err, "--ignore-element "+test.name)
+			options := euroOptions
+			options.IgnoredElements = []string{test.name}
+			payments, err := collectPayments(text, options)
+			require.NoError(t, err)
+			require.Equal(t, len(payments), 1)
+		})
+	}
+	_, err := collectPayments(editMessage("<CdtTrfTxInf>", `<CdtTrfTxInf status="cancelled">`), euroOptions)
+	requireErrorPrefix(t, err, "line 2: CdtTrfTxInf/@status is not supported")
+}
+
+const productionHeader = "<f:TstCode>P</f:TstCode><f:NumCTBlk>2</f:NumCTBlk><f:NumPCRBlk>0</f:NumPCRBlk><f:NumRFRBlk>1</f:NumRFRBlk>"
+
+func TestProductionEnvelopesAreRead(t *testing.T) {
+	bulkFile := formatBulkFile(productionHeader, editMessage(), editMessage(), returnMessage)
+	allianceFile := `<DataPDU><Revision>2.0.14</Revision><Header><Message><SenderReference>1</SenderReference><Sender><DN>o=a</DN></Sender>` +
+		`<NetworkInfo><Service>swift.finplus</Service></NetworkInfo></Message></Header><Body><AppHdr><Fr><FIId/></Fr>` +
+		`<BizSvc>swift.cbprplus.02</BizSvc><BizPrcgDt>2027-01-13T08:00:00Z</BizPrcgDt></AppHdr>` + editMessage() + `</Body></DataPDU>`
+	for text, expectedCount := range map[string]int{bulkFile: 4, editMessage() + bulkFile + bulkFile: 9, allianceFile: 1} {
+		payments, err := collectPayments(text, euroOptions)
+		require.NoError(t, err)
+		require.Equal(t, len(payments), expectedCount)
+	}
 }

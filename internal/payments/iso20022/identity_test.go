@@ -100,3 +100,18 @@ func TestLongSecondaryIdentifierIsRefused(t *testing.T) {
 	_, err := collectPayments(editMessage("NOTPROVIDED", strings.Repeat("e", 37)), euroOptions)
 	requireErrorPrefix(t, err, "line 3: PmtId/EndToEndId has 37 characters")
 }
+
+func TestUncleanIDNamesItsElement(t *testing.T) {
+	for text, expected := range map[string]string{
+		editMessage("tx-1", "NOT PROVIDED"):                              `line 3: PmtId/TxId "NOT PROVIDED" marks a missing value`,
+		editMessage("<TxId>tx-1</TxId>", "<InstrId>i&#x200b;</InstrId>"): `line 3: PmtId/InstrId "i\u200b" contains the invisible character U+200B`,
+		strings.Replace(returnMessage, "M1", "NONREF", 1):                `line 2: MsgId "NONREF" marks a missing value`,
+	} {
+		payments, err := collectPayments(text, euroOptions)
+		require.NoError(t, err)
+		requireErrorPrefix(t, payments[len(payments)-1].IDError, expected)
+	}
+	padded := readOnlyPayment(t, editMessage("tx-1", " tx-1\u00a0"))
+	require.Equal(t, padded.ID, "tx-1")
+	require.NoError(t, padded.IDError)
+}

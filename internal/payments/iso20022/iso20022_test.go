@@ -126,6 +126,7 @@ func TestStatusReport(t *testing.T) {
 func FuzzReadPayments(f *testing.F) {
 	f.Add(samplePacs008)
 	f.Add(detailedReturnMessage)
+	f.Add(formatBulkFile(productionHeader, editMessage(), editMessage(), returnMessage))
 	f.Fuzz(testReader.CheckArbitraryText)
 }
 

@@ -16,7 +16,7 @@ func TestOversizedXMLIsRefusedEarly(t *testing.T) {
 		"attributes":         {"<a", ` b=""`},
 		"attribute value":    {`<a b="`, "x"},
 		"text":               {"<a>", "x"},
-		"text in sections":   {"<a>", strings.Repeat("x", 100) + "<!---->"},
+		"text in sections":   {"<Sgntr>", strings.Repeat("x", 100) + "<!---->"},
 		"comment":            {"<a><!--", "x"},
 		"document type":      {"<!DOCTYPE ", "x"},
 		"names":              {"<a>", "<" + strings.Repeat("x", 500_000) + ">"},
@@ -36,7 +36,7 @@ func TestPaymentsDoNotRetainIgnoredText(t *testing.T) {
 }
 
 func TestReadErrorIsNotTheEndOfTheFile(t *testing.T) {
-	testReader.CheckReadError(t, "<a>"+strings.Repeat(" ", 2*paymentfile.BufferSize)+"</a>")
+	testReader.CheckReadError(t, "<Body>"+strings.Repeat(" ", 2*paymentfile.BufferSize)+"</Body>")
 	_, err := IsXML(iotest.ErrReader(io.ErrClosedPipe))
 	require.ErrorIs(t, err, io.ErrClosedPipe)
 }

@@ -94,6 +94,8 @@ func (r *pacsReader) newReturn() (paymentfile.Payment, error) {
 			EndToEndID: r.fields[endToEndIDField].text, UETR: r.fields[uetrField].text,
 		},
 	}
+	// A derived ID inherits the defects of its MsgId: NONREF/1 is the ID of many returns.
+	row.IDError = paymentfile.CheckNewID(shortenText(source.text, payment.MaxPaymentIDLength), source.line, source.name)
 	r.documents.setMisreadIDs(&row, source.markup, deriveID)
 	return row, err
 }

@@ -290,6 +290,7 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 		TransactionID: r.fields[transactionIDField].text,
 		UETR:          r.fields[uetrField].text,
 	}}
+	row.IDError = paymentfile.CheckNewID(id.text, id.line, id.name)
 	r.documents.setMisreadIDs(&row, id.markup, func(text string) string { return text })
 	return row, nil
 }

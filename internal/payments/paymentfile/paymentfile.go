@@ -48,6 +48,9 @@ type Payment struct {
 	Return *payment.Return
 	// Line is the line at which the payment begins.
 	Line int
+	// IDError is an *Error if ID fails payment.ValidateNewPaymentID. The payment may then be sent only as a repeat
+	// of one that is saved under exactly that ID.
+	IDError error
 	// ExportedPosition is set for a row of an export, which may have any purpose. A return then lacks its original.
 	ExportedPosition api.Position
 	// Original is zero for a payment from a CSV file.
@@ -87,6 +90,10 @@ type Options struct {
 	DecimalSeparator byte
 	// ShortensReferences accepts remittance text above payment.MaxReferenceLength, of which the payee gets only a part.
 	ShortensReferences bool
+	// ExpectedCount and ExpectedSum are nil, or the number of payments and the sum of their amounts in minor units,
+	// which the caller compares with what it has read. A reader skips the checks for damage that they make needless.
+	ExpectedCount *int
+	ExpectedSum   *int64
 	// GetToday returns the business day. A later settlement date is refused. It is called only for a file with a date.
 	GetToday func() (payment.Date, error)
 }

@@ -1,0 +1,125 @@
+package csvfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+)
+
+// Only a complete date counts in a title: one with a day, a month and a year.
+
+// monthNames holds the English, German and French names of each month, and their abbreviations.
+var monthNames = [...]string{
+	"january|januar|jänner|janvier|janv|jan", "february|februar|février|févr|feb", "march|märz|maerz|mars|mär|mrz|mar", "april|avril|apr|avr",
+	"may|mai", "june|juni|juin|jun", "july|juli|juillet|juil|jul", "august|août|aug", "september|septembre|sept|sep",
+	"october|oktober|octobre|oct|okt", "november|novembre|nov", "december|dezember|décembre|dec|dez|déc",
+}
+
+const (
+	dayExpression      = `\b(?P<day>\d{1,2})(?:st|nd|rd|th|er)?`
+	longYearExpression = `(?P<year>\d{4})(?:\D|$)`
+	// A year of two digits needs the same separator before it as between the day and the month, which the end of the
+	// range "1 Dec - 31 Dec" lacks. Before a colon it is an hour.
+	separatorExpression = `(?P<separator>[-/]|\.? ?)`
+	shortYearExpression = `(?P<yearSeparator>[-/]|\.? ?)(?P<year>\d\d)(?:[^\d:]|$)`
+)
+
+var (
+	digitGroupsPattern = regexp.MustCompile(`\d{1,4}(?:[-/]|\. ?)\d{1,2}(?:[-/]|\. ?)\d+|\d+`)
+	numericLayouts     = slices.Concat(paymentfile.DateLayouts, []string{"2.1.06", "2/1/06", "1/2/06", "2-1-06", "1-2-06", "02012006", "01022006"})
+	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
+	// namedDatePatterns are applied in order, each to the text that the earlier ones have not matched.
+	namedDatePatterns = []*regexp.Regexp{
+		regexp.MustCompile(`\b(?P<year>\d{4})[-/]` + monthExpression + `[-/]` + dayExpression + `\b`),
+		regexp.MustCompile(`\b` + monthExpression + `[-/. ]+(?:\d{1,2}(?:st|nd|rd|th)? ?- ?)?` + dayExpression + `[-/., ]+` + longYearExpression),
+		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + `[-/., ]*` + longYearExpression),
+		regexp.MustCompile(dayExpression + separatorExpression + monthExpression + shortYearExpression),
+		regexp.MustCompile(`\b` + monthExpression + `(?P<separator>[-/])` + dayExpression + shortYearExpression),
+	}
+)
+
+// fullDatePatterns match a date with a year of four digits, and the same separator twice. A shorter year would match phone numbers.
+var fullDatePatterns = func() (patterns []*regexp.Regexp) {
+	for _, separator := range []string{" ", " / ", " ?- ?", `\.`, "/"} {
+		patterns = append(patterns, regexp.MustCompile(fmt.Sprintf(`\b(?:(?:\d\d?%[1]s){2}20\d\d|20\d\d(?:%[1]s\d\d?){2})\b`, separator)))
+	}
+	return patterns
+}()
+
+var (
+	dateSeparatorPattern = regexp.MustCompile(`[-/ ]+`)
+	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
+)
+
+// listTitleDates returns each reading of each complete date in title.
+func listTitleDates(title string) []time.Time {
+	title = paymentfile.NormalizeSpaces(strings.ReplaceAll(strings.ToLower(title), "_", " "))
+	title = dashPattern.ReplaceAllString(title, "-")
+	return append(listNumericDates(title), listNamedDates(title)...)
+}
+
+func listNumericDates(title string) (dates []time.Time) {
+	texts := digitGroupsPattern.FindAllString(title, -1)
+	for _, pattern := range fullDatePatterns {
+		for _, text := range pattern.FindAllString(title, -1) {
+			texts = append(texts, dateSeparatorPattern.ReplaceAllString(text, "/"))
+		}
+	}
+	for _, text := range texts {
+		for _, layout := range numericLayouts {
+			if parsed, err := time.Parse(layout, strings.ReplaceAll(text, " ", "")); err == nil {
+				dates = append(dates, parsed)
+			}
+		}
+	}
+	return dates
+}
+
+func listNamedDates(title string) (dates []time.Time) {
+	for _, pattern := range namedDatePatterns {
+		for _, match := range pattern.FindAllStringSubmatchIndex(title, -1) {
+			getGroup := func(name string) string { return string(pattern.ExpandString(nil, "$"+name, title, match)) }
+			if strings.TrimPrefix(getGroup("separator"), ".") != strings.TrimPrefix(getGroup("yearSeparator"), ".") {
+				continue
+			}
+			monthName := getGroup("month")
+			month := 1 + slices.IndexFunc(monthNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), monthName) })
+			// Both groups have only digits.
+			day, _ := strconv.Atoi(getGroup("day"))
+			year, _ := strconv.Atoi(getGroup("year"))
+			if len(getGroup("year")) == 2 {
+				year += firstTitleYear
+			}
+			dates = append(dates, time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC))
+		}
+		title = pattern.ReplaceAllString(title, " ")
+	}
+	return dates
+}
+
+// Digits that give a year outside this range are no date, but a batch number or the like.
+const (
+	firstTitleYear = 2000
+	lastTitleYear  = 2099
+)
+
+// findFutureDate returns the line of the first of titleRows with text that can be read as a date after the business
+// day, and the error of that date. If there is none, the error is nil.
+func findFutureDate(dates *paymentfile.DateParser, titleRows []string) (line int, dateError error) {
+	for index, title := range titleRows {
+		for _, date := range listTitleDates(title) {
+			if date.Year() < firstTitleYear || date.Year() > lastTitleYear {
+				continue
+			}
+			if _, err := dates.ParseSettlementDate(date.Format(time.DateOnly)); err != nil {
+				return index + 1, err
+			}
+		}
+	}
+	return 0, nil
+}

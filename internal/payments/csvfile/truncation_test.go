@@ -1,0 +1,62 @@
+package csvfile
+
+import (
+	"slices"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
+	for _, test := range []struct{ start, lastValue string }{
+		{"id,debtor,creditor,amount\n1,a,b,7.50\n2,a,b,", "1250.00"},
+		{"id;debtor;creditor;amount\r\n1;a;b;7,50\r\n2;a;b;", "1.250,00"},
+		{"id\tdebtor\tcreditor\tamount\n1\ta\tb\t7.50\n2\ta\tb\t", "1,250.00"},
+		{"debtor,creditor,amount,id\na,b,1,inv-0999\na,b,1,inv-1000-a\na,b,1,", "inv-1001"},
+		{"id,debtor,amount,creditor\n1,a,1," + sampleIBAN + "\n2,a,1,", sampleIBAN},
+		{"id,debtor,creditor,amount,date\n1,a,b,1,2027-01-12\n2,a,b,1,", "2027-01-13"},
+		{paymentHeader + "1,a,b,1,Invoice 1001\n2,a,b,1,", "Invoice 1002"},
+	} {
+		_, err := collectPayments(test.start+test.lastValue, euroOptions)
+		require.NoError(t, err)
+		for size := range len(test.lastValue) {
+			_, err := collectPayments(test.start+test.lastValue[:size], euroOptions)
+			require.ErrorContains(t, err, "may be truncated")
+		}
+	}
+}
+
+func TestMissingFinalLineBreakIsOrdinary(t *testing.T) {
+	const amountLast = "id,debtor,creditor,amount\n"
+	for _, text := range []string{
+		amountLast + "1,a,b,12",
+		amountLast + "1,a,b,1250.00\n2,a,b,5.00",
+		amountLast + "1,a,b,1250\n2,a,b,5",
+		amountLast + "1,a,b,12.25\n2,a,b,12\n3,a,b,12.5",
+		amountLast + "1,a,b,12.25 EUR\n2,a,b,1.50",
+		amountLast + "1,a,b,12.25\n2,a,b,\"12\"",
+		paymentHeader + "1,a,b,1,Invoice 1001\n2,a,b,1,Rent",
+		paymentHeader + "1,a,b,1,Invoice 1001\n2,a,b,1,Rent\n3,a,b,1,",
+		"id,debtor,amount,creditor\n1,a,1,FR1420041010050500013M02606\n2,a,1," + sampleIBAN,
+		"id,debtor,creditor,amount,note\n1,a,b,1,checked\n2,a,b,1,",
+	} {
+		expected, err := collectPayments(text+"\n", newIgnoringOptions("note"))
+		require.NoError(t, err)
+		actual, err := collectPayments(text, newIgnoringOptions("note"))
+		if err != nil || !slices.Equal(actual, expected) {
+			t.Errorf("%q: read %+v with error %v, expected %+v", text, actual, err, expected)
+		}
+	}
+}
+
+func TestLineBreakOrExpectedSumConfirmsAShortLastAmount(t *testing.T) {
+	const text = "id,debtor,creditor,amount\n1,a,b,7.50\n2,a,b,12"
+	_, err := collectPayments(text+"\n", euroOptions)
+	require.NoError(t, err)
+	options := euroOptions
+	options.ExpectedSum = new(int64(1950))
+	_, err = collectPayments(text, options)
+	require.NoError(t, err)
+	_, err = collectPayments("debtor,creditor,amount,id\na,b,7.50,inv-1000\na,b,12.00,inv-10", options)
+	require.ErrorContains(t, err, "may be truncated")
+}

@@ -1,0 +1,179 @@
+package iso20022
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+)
+
+// An envelope is everything outside the pacs.008 and pacs.004 messages of a file. An element that holds other
+// elements may have any name. Any other element is a statement about the file, such as a test flag, so it must be
+// descriptive or have a value that envelopeChecker accepts. docs/files.md lists them.
+var (
+	// descriptiveEnvelopeElements are accepted with everything below them.
+	descriptiveEnvelopeElements = strings.Fields(
+		// The business application header and the business file header of ISO 20022.
+		"CharSet Fr To BizMsgIdr MsgDefIdr MktPrctc CreDt PssblDplct Prty Sgntr Rltd " +
+			"PyldIdr CreDtAndTm PssblDplctFlg SysUsr PyldTp DocTp MsgId CreDtTm " +
+			// The header of a SEPA bulk file.
+			"SndgInst RcvgInst FileRef SrvcId SrvcID FType FDtTm FileDtTm FileBusDt FileCycleNo RoutingInd " +
+			// The headers of SWIFT Alliance, and XML signatures.
+			"Revision SenderReference MessageIdentifier Format SubFormat Sender Receiver UserReference ValidationLevel " +
+			"MessageCreator MessageNature ProductInfo Sumid ServiceURI MessageTypeURI Priority IsPossibleDuplicate " +
+			"DuplicateHistory IsNotificationRequested Network SessionNr SeqNr SWIFTNetNetworkInfo SecurityInfo LAU " +
+			"From MsgRef MsgName CrDate Signature",
+	)
+	// containerElements are accepted without content too.
+	containerElements = strings.Fields("Document AppHdr MsgHdr Header Body Trailer InterfaceInfo NetworkInfo")
+	// messageOnlyElements begin a message or refer to a payment, so they are no part of an envelope.
+	messageOnlyElements = strings.Fields("GrpHdr Assgnmt PmtId OrgnlMsgId OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR")
+
+	countElementPattern = regexp.MustCompile(`^(Num[A-Za-z]{1,8}Blk|(Ttl)?NbOfDocs)$`)
+	// countedLayouts holds the messages that each count element declares. Any other match of countElementPattern
+	// counts a type of message that is refused, and must be zero.
+	countedLayouts = map[string][]*messageLayout{
+		"NumCTBlk":    {&transferLayout},
+		"NumRFRBlk":   {&returnLayout},
+		"NbOfDocs":    {&transferLayout, &returnLayout},
+		"TtlNbOfDocs": {&transferLayout, &returnLayout},
+	}
+)
+
+// declaredCount is the sum of the count elements with one name, and the line of the last.
+type declaredCount struct {
+	count uint64
+	line  int
+}
+
+// envelopeChecker refuses whatever the envelope says that could change whether money moves.
+type envelopeChecker struct {
+	dates *paymentfile.DateParser
+	// descriptiveDepth is the length of the path of the open descriptive element, or zero.
+	descriptiveDepth int
+	// isLeaf means that no element has ended since the last one began.
+	isLeaf bool
+	// declaredCounts and messageCounts belong to the open root element.
+	declaredCounts map[string]declaredCount
+	messageCounts  map[*messageLayout]uint64
+}
+
+func newEnvelopeChecker(dates *paymentfile.DateParser) *envelopeChecker {
+	return &envelopeChecker{dates: dates, declaredCounts: map[string]declaredCount{}, messageCounts: map[*messageLayout]uint64{}}
+}
+
+func (c *envelopeChecker) startElement(path []string, line int) error {
+	name := getAncestor(path, 0)
+	if len(path) > 1 && slices.Contains(messageOnlyElements, name) {
+		return newOtherMessageError(line, getAncestor(path, 1))
+	}
+	if c.descriptiveDepth == 0 && slices.Contains(descriptiveEnvelopeElements, name) {
+		c.descriptiveDepth = len(path)
+	}
+	c.isLeaf = true
+	return nil
+}
+
+// countMessage records a message at path.
+func (c *envelopeChecker) countMessage(path []string, layout *messageLayout) {
+	if len(path) > 1 {
+		c.messageCounts[layout]++
+	}
+	c.isLeaf = false
+}
+
+// checkText refuses text that is not the whole content of an element, which endElement does not see.
+func (c *envelopeChecker) checkText(path []string, text []byte, line int) error {
+	isAlphanumeric := func(character rune) bool { return unicode.In(character, unicode.Letter, unicode.Digit) }
+	switch {
+	case c.descriptiveDepth > 0 || !bytes.ContainsFunc(text, isAlphanumeric):
+		return nil
+	case len(path) == 0:
+		return paymentfile.NewError(line, "the file", "has the text %.40q outside its XML documents; submit a part in another format or encoding separately",
+			bytes.TrimSpace(text))
+	case c.isLeaf && isCheckedEnvelopeElement(getAncestor(path, 0)):
+		return nil
+	}
+	return newRefusal(path, line, unsupportedProblem)
+}
+
+func (c *envelopeChecker) endElement(path []string, value string, line int) error {
+	if c.isLeaf && c.descriptiveDepth == 0 {
+		if err := c.checkValue(path, value, line); err != nil {
+			return err
+		}
+	}
+	c.isLeaf = false
+	if c.descriptiveDepth == len(path) {
+		c.descriptiveDepth = 0
+	}
+	if len(path) == 1 {
+		return c.checkCounts()
+	}
+	return nil
+}
+
+// expectedEnvelopeValues holds the elements that mark a test or a copy, each with the one value that marks neither.
+var expectedEnvelopeValues = map[string]string{"TstCode": "P", "CpyDplct": "DUPL", "MessageContext": "Original"}
+
+// serviceElements name a SWIFT service. That of a test service has a suffix after "!", as in swift.finplus!pf.
+var serviceElements = []string{"BizSvc", "Service", "SvcName"}
+
+const processingDateElement = "BizPrcgDt"
+
+// isCheckedEnvelopeElement reports whether checkValue reads the value of the element with name.
+func isCheckedEnvelopeElement(name string) bool {
+	marksTestOrCopy := expectedEnvelopeValues[name] != "" || slices.Contains(serviceElements, name)
+	return marksTestOrCopy || name == processingDateElement || countElementPattern.MatchString(name)
+}
+
+func (c *envelopeChecker) checkValue(path []string, value string, line int) error {
+	name := getAncestor(path, 0)
+	expectedValue := expectedEnvelopeValues[name]
+	switch {
+	case expectedValue != "":
+		if value != expectedValue {
+			return newRefusal(path, line, fmt.Sprintf("is %.40q, expected %s: the file is a test or a copy for information", value, expectedValue))
+		}
+	case slices.Contains(serviceElements, name):
+		if strings.Contains(value, "!") {
+			return newRefusal(path, line, fmt.Sprintf("is the test service %.40q", value))
+		}
+	case name == processingDateElement:
+		date, _, _ := strings.Cut(value, "T")
+		if _, err := c.dates.ParseSettlementDate(date); err != nil {
+			return newRefusal(path, line, err.Error())
+		}
+	case countElementPattern.MatchString(name):
+		count, err := strconv.ParseUint(value, 10, 32)
+		if err != nil {
+			return newRefusal(path, line, fmt.Sprintf("is %.40q, expected a number", value))
+		}
+		c.declaredCounts[name] = declaredCount{count: c.declaredCounts[name].count + count, line: line}
+	case !slices.Contains(containerElements, name):
+		return newRefusal(path, line, unsupportedProblem)
+	}
+	return nil
+}
+
+// checkCounts compares the declared counts with the messages of the root element that has just ended.
+func (c *envelopeChecker) checkCounts() error {
+	for _, name := range slices.Sorted(maps.Keys(c.declaredCounts)) {
+		var actualCount uint64
+		for _, layout := range countedLayouts[name] {
+			actualCount += c.messageCounts[layout]
+		}
+		if declared := c.declaredCounts[name]; declared.count != actualCount {
+			return newRefusal([]string{name}, declared.line, fmt.Sprintf("is %d, but the file has %d such messages", declared.count, actualCount))
+		}
+	}
+	clear(c.declaredCounts)
+	clear(c.messageCounts)
+	return nil
+}
