@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/api"
@@ -46,8 +45,12 @@ func (c *Client) moveLiquidity(ctx context.Context, purpose payment.Purpose, tra
 	if err := transfer.Validate(); err != nil {
 		return Outcome{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	answer, err := sendTransfers[api.Outcome](ctx, c, api.LiquidityPath, api.NewPayment(transfer, c.currency))
-	return convertOutcome(answer), err
+	submitted := api.NewPayment(transfer, c.currency)
+	var outcome api.Outcome
+	if err := c.sendTransfers(ctx, api.NewPaymentRequest(&submitted, &outcome), submitted); err != nil {
+		return Outcome{}, err
+	}
+	return convertOutcome(outcome), nil
 }
 
 // SetAccountStatus blocks, unblocks or closes one of the member's accounts. If a concurrent call has set another
@@ -56,15 +59,13 @@ func (c *Client) SetAccountStatus(ctx context.Context, accountID string, status 
 	if _, err := payment.AppendSetStatus(nil, accountID, status); err != nil {
 		return err
 	}
-	body := &api.StatusChange{AccountStatusRequest: api.AccountStatusRequest{Status: status.String()}}
-	_, err := sendCall[api.Account](ctx, c, &call{method: http.MethodPut, path: api.GetAccountStatusPath(accountID), body: body})
-	return err
+	return c.sendRequest(ctx, api.NewStatusChange(accountID, status, &api.Account{}))
 }
 
 // GetAccountStatus returns the status of one of the member's accounts.
 func (c *Client) GetAccountStatus(ctx context.Context, accountID string) (payment.AccountStatus, error) {
-	account, err := sendCall[api.Account](ctx, c, &call{method: http.MethodGet, path: api.GetAccountPath(accountID)})
-	if err != nil {
+	var account api.Account
+	if err := c.sendRequest(ctx, api.NewAccountRead(accountID, &account)); err != nil {
 		return 0, err
 	}
 	return payment.ParseAccountStatus(account.Status)
@@ -75,7 +76,11 @@ type CurrentDay = api.CurrentDay
 
 // GetCurrentDay returns the open business day. Every earlier one has closed.
 func (c *Client) GetCurrentDay(ctx context.Context) (CurrentDay, error) {
-	return sendCall[CurrentDay](ctx, c, &call{method: http.MethodGet, path: api.CurrentDayPath})
+	var day CurrentDay
+	if err := c.sendRequest(ctx, api.NewCurrentDayRequest(&day)); err != nil {
+		return CurrentDay{}, err
+	}
+	return day, nil
 }
 
 // DayReport proves the balances, turnover and net positions of a closed business day. Store and send it as JSON.
@@ -83,7 +88,11 @@ type DayReport = dayreport.Report
 
 // GetDayReport returns the report of a closed business day, signed by f+1 replicas of the current epoch.
 func (c *Client) GetDayReport(ctx context.Context, date payment.Date) (*DayReport, error) {
-	return sendCall[*DayReport](ctx, c, &call{method: http.MethodGet, path: api.GetDayPath(date)})
+	var report DayReport
+	if err := c.sendRequest(ctx, dayreport.NewRequest(date, &report)); err != nil {
+		return nil, err
+	}
+	return &report, nil
 }
 
 // ReadDayReport decodes the JSON form of a report without verifying it. It refuses unknown and repeated names,

@@ -1,29 +1,19 @@
 // Package paymentclient makes payments through a member's gateways. Each payment ID and each UETR
 // settles at most once, however often and from however many programs it is sent.
 //
-// Every method retries, and moves on to the member's next gateway, until it has an answer or its
-// context ends. The retries of a batch of several rows also end after 20 hours.
+// Every method retries, and moves on to the member's next gateway, until a gateway has responded or its
+// context ends. A response that a proxy wrote, or that does not match the request, counts as none.
 package paymentclient
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net/url"
-	"strconv"
 	"sync/atomic"
-	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
-)
-
-// The timeout of an attempt doubles each time that every gateway has failed.
-const (
-	minAttemptTimeout = 1500 * time.Millisecond
-	maxAttemptTimeout = 24 * time.Second
 )
 
 // Error is a gateway's refusal. docs/api.md lists the values of its field Code.
@@ -101,67 +91,4 @@ func (c *Client) Close() {
 	for _, gateway := range c.gateways {
 		gateway.Close()
 	}
-}
-
-// call is one HTTP call with its retries.
-type call struct {
-	method, path string
-	parameters   url.Values
-	body         any
-	hasNoAnswer  bool
-	// attemptCount includes the last attempt. Any earlier one may have had an effect.
-	attemptCount int
-}
-
-func sendCall[T any](ctx context.Context, c *Client, sent *call) (answer T, err error) {
-	if sent.parameters == nil {
-		sent.parameters = url.Values{}
-	}
-	timeout := minAttemptTimeout
-	err = api.Retry(ctx, func() error {
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		// The gateway's own timeout comes first, so that a working gateway names the cause.
-		deadline, _ := attemptContext.Deadline()
-		sent.parameters.Set("timeout_ms", strconv.FormatInt(max(1, time.Until(deadline).Milliseconds()*4/5), 10))
-		if sent.attemptCount++; sent.attemptCount%len(c.gateways) == 0 {
-			timeout = min(2*timeout, maxAttemptTimeout)
-		}
-		var decoded T
-		result := any(&decoded)
-		if sent.hasNoAnswer {
-			result = nil
-		}
-		err := c.callSelectedGateway(func(gateway *api.Client) error {
-			return gateway.Call(attemptContext, sent.method, fmt.Sprint(sent.path, "?", sent.parameters.Encode()), sent.body, result)
-		})
-		answer = decoded
-		return err
-	})
-	return answer, err
-}
-
-// callSelectedGateway selects the next gateway after each failure that another gateway may not have. After one of
-// credentials, which had no effect, it calls that gateway at once, until each has failed.
-func (c *Client) callSelectedGateway(send func(*api.Client) error) (err error) {
-	firstCount, gatewayCount := c.failureCount.Load(), uint64(len(c.gateways))
-	for failureCount := firstCount; failureCount < firstCount+gatewayCount; failureCount++ {
-		err = send(c.gateways[failureCount%gatewayCount])
-		if err != nil && (api.IsRetryable(err) || isCredentialFailure(err)) {
-			c.failureCount.CompareAndSwap(failureCount, failureCount+1)
-		}
-		if !isCredentialFailure(err) {
-			break
-		}
-	}
-	return err
-}
-
-// isCredentialFailure reports whether err concerns the certificate or the token files of one gateway.
-func isCredentialFailure(err error) bool {
-	if failure, isRefusal := errors.AsType[*Error](err); isRefusal {
-		return failure.Code == api.CodeUnauthorized || failure.Code == api.CodeInsufficientScope
-	}
-	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -17,7 +15,8 @@ const MaxBatchSize = api.MaxBatchPayments
 
 // Every error of Pay and PayBatch wraps exactly one of ErrRefused and ErrOutcomeUnknown.
 var (
-	// ErrRefused means that the call sent nothing.
+	// ErrRefused means that this call has paid nothing and never will: the transfer is invalid, or a gateway has
+	// refused the only attempt. It says nothing about an earlier call.
 	ErrRefused = errors.New("the payment was not sent")
 	// ErrOutcomeUnknown means that the payment may have been made, or may still be. Sending it again
 	// with the same ID is safe, and returns its outcome.
@@ -45,10 +44,10 @@ type Outcome struct {
 	BusinessDay payment.Date
 }
 
-func convertOutcome(answer api.Outcome) Outcome {
-	outcome := Outcome{ID: answer.ID, Status: answer.Status, Reason: answer.GetReason(), Repeated: answer.Repeated, Time: answer.Time, BusinessDay: answer.BusinessDay}
-	if answer.Position != nil {
-		outcome.Sequence, outcome.Index = uint64(answer.Sequence), int(answer.Index)
+func convertOutcome(received api.Outcome) Outcome {
+	outcome := Outcome{ID: received.ID, Status: received.Status, Reason: received.GetReason(), Repeated: received.Repeated, Time: received.Time, BusinessDay: received.BusinessDay}
+	if received.Position != nil {
+		outcome.Sequence, outcome.Index = uint64(received.Sequence), int(received.Index)
 	}
 	return outcome
 }
@@ -77,17 +76,27 @@ func (c *Client) PayBatch(ctx context.Context, transfers []payment.Transfer) ([]
 	return c.sendBatch(ctx, batch)
 }
 
-// sendTransfers wraps any error in ErrRefused or ErrOutcomeUnknown.
-func sendTransfers[T any](ctx context.Context, c *Client, path string, body any) (T, error) {
-	sent := &call{method: http.MethodPost, path: path, body: body}
-	answer, err := sendCall[T](ctx, c, sent)
-	switch {
-	case err == nil:
-		return answer, nil
-	case sent.attemptCount == 1 && !api.IsRetryable(err):
-		return answer, fmt.Errorf("%w: %w", ErrRefused, err)
+// sendTransfers sends request, which submits payments. It wraps any error in ErrRefused or ErrOutcomeUnknown.
+func (c *Client) sendTransfers(ctx context.Context, request *api.Request, payments ...api.Payment) error {
+	sendLookup := func(lookup *api.Request) error { return c.sendRequest(ctx, lookup) }
+	for index := range payments {
+		if err := api.CheckPaymentID(payments[index].ID, sendLookup); err != nil {
+			_, isInvalid := errors.AsType[*payment.FieldError](err)
+			return classifyFailure(fmt.Errorf("transfer %d: %w", index, err), !isInvalid && api.IsRetryable(err))
+		}
 	}
-	return answer, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	mayHaveExecuted, err := c.retryRequest(ctx, request)
+	if err != nil {
+		return classifyFailure(err, mayHaveExecuted)
+	}
+	return nil
+}
+
+func classifyFailure(err error, isOutcomeUnknown bool) error {
+	if isOutcomeUnknown {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return fmt.Errorf("%w: %w", ErrRefused, err)
 }
 
 func (c *Client) sendBatch(ctx context.Context, batch api.Batch) ([]Outcome, error) {
@@ -95,48 +104,15 @@ func (c *Client) sendBatch(ctx context.Context, batch api.Batch) ([]Outcome, err
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	answer, err := sendTransfers[api.BatchOutcome](ctx, c, "/v1/payment-batches", encoded)
-	if err != nil {
+	var result api.BatchOutcome
+	if err := c.sendTransfers(ctx, api.NewBatchRequest(encoded, &result), batch.Payments...); err != nil {
 		return nil, err
-	}
-	if len(answer.Outcomes) != len(batch.Payments) {
-		return nil, fmt.Errorf("%w: the gateway returned %d outcomes for %d transfers", ErrOutcomeUnknown, len(answer.Outcomes), len(batch.Payments))
 	}
 	outcomes := make([]Outcome, len(batch.Payments))
 	for index := range outcomes {
-		outcomes[index] = convertOutcome(answer.Outcomes[index])
+		outcomes[index] = convertOutcome(result.Outcomes[index])
 	}
 	return outcomes, nil
-}
-
-// FindByID returns the outcome of one of the member's payments. Its error wraps ErrNotFound, or
-// ErrOutcomeUnknown while the payment is pending.
-func (c *Client) FindByID(ctx context.Context, paymentID string) (Outcome, error) {
-	return c.findPayment(ctx, url.Values{"id": {paymentID}})
-}
-
-// FindByUETR is FindByID for a payment's UETR.
-func (c *Client) FindByUETR(ctx context.Context, uetr string) (Outcome, error) {
-	return c.findPayment(ctx, url.Values{"uetr": {uetr}})
-}
-
-func convertNotFound(err error) error {
-	if failure, isRefusal := errors.AsType[*Error](err); isRefusal && failure.Code == api.CodeNotFound {
-		return fmt.Errorf("%w: %w", ErrNotFound, err)
-	}
-	return err
-}
-
-func (c *Client) findPayment(ctx context.Context, parameters url.Values) (Outcome, error) {
-	answer, err := sendCall[api.Outcome](ctx, c, &call{method: http.MethodGet, path: "/v1/payments", parameters: parameters})
-	switch {
-	case err != nil:
-		return Outcome{}, convertNotFound(err)
-	case answer.Status == api.StatusPending:
-		return Outcome{}, fmt.Errorf("%w: the payment is pending", ErrOutcomeUnknown)
-	}
-	answer.Repeated = true
-	return convertOutcome(answer), nil
 }
 
 // OpenAccount opens an account with a zero balance. It succeeds if the member already owns it.
@@ -144,15 +120,14 @@ func (c *Client) OpenAccount(ctx context.Context, accountID string) error {
 	if _, err := payment.AppendOpenAccount(nil, accountID); err != nil {
 		return err
 	}
-	_, err := sendCall[api.Account](ctx, c, &call{method: http.MethodPost, path: "/v1/accounts", body: api.AccountRequest{Account: accountID}})
-	return err
+	return c.sendRequest(ctx, api.NewAccountOpening(accountID, &api.Account{}))
 }
 
 // GetBalance returns the balance of one of the member's accounts in minor units. It reflects every
 // payment that was saved before the call.
 func (c *Client) GetBalance(ctx context.Context, accountID string) (int64, error) {
-	account, err := sendCall[api.Account](ctx, c, &call{method: http.MethodGet, path: api.GetAccountPath(accountID)})
-	if err != nil {
+	var account api.Account
+	if err := c.sendRequest(ctx, api.NewAccountRead(accountID, &account)); err != nil {
 		return 0, err
 	}
 	return c.currency.ParseAmount(account.Balance)

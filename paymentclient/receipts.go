@@ -2,7 +2,6 @@ package paymentclient
 
 import (
 	"context"
-	"net/http"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
@@ -18,9 +17,12 @@ type Receipt = receipt.Receipt
 // GetReceipt returns the receipt of the payment at a position, which the member sent or received. A payer
 // has the position in its Outcome, and a payee in its statement. The error may be ErrNotFound.
 func (c *Client) GetReceipt(ctx context.Context, sequence uint64, index int) (*Receipt, error) {
-	path := api.GetReceiptPath(api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)})
-	issued, err := sendCall[*Receipt](ctx, c, &call{method: http.MethodGet, path: path})
-	return issued, convertNotFound(err)
+	position := api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)}
+	var issued Receipt
+	if err := c.sendRequest(ctx, receipt.NewRequestByPosition(position, &issued)); err != nil {
+		return nil, convertNotFound(err)
+	}
+	return &issued, nil
 }
 
 // ErrRetiredSigners means that a known later epoch has retired keys that signed a receipt or day report. Get it again.

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -22,7 +21,7 @@ const (
 	resumeTimeout = 15 * time.Second
 	// maxSilence exceeds the time after which a working gateway gives up on the replicas.
 	maxSilence = 45 * time.Second
-	// maxPartSilence replaces maxSilence once an answer has delivered a cursor. It leaves a part of resumeTimeout to other gateways.
+	// maxPartSilence replaces maxSilence once a response has delivered a cursor. It leaves a part of resumeTimeout to other gateways.
 	maxPartSilence = 8 * time.Second
 	// maxLineSize and maxPartSize exceed any line of a statement, and the text between two cursors.
 	maxLineSize = 64 << 10
@@ -45,7 +44,7 @@ type IncompleteStatementError = api.IncompleteStatementError
 // WriteStatement streams the member's statement of a business day to output. date may be payment.CurrentDay.
 // It returns nil only once the last line is written.
 //
-// It resumes an interrupted answer by itself, at any gateway. After 15 seconds without progress it returns an
+// It resumes an interrupted response by itself, at any gateway. After 15 seconds without progress it returns an
 // *IncompleteStatementError. After any other error, discard the output.
 func (c *Client) WriteStatement(ctx context.Context, output io.Writer, date payment.Date, format StatementFormat) error {
 	return c.ResumeStatement(ctx, output, date, format, "")
@@ -77,25 +76,25 @@ func (c *Client) ResumeStatement(ctx context.Context, output io.Writer, date pay
 
 // fetchStatement makes one attempt at the rest of download.
 func (c *Client) fetchStatement(ctx context.Context, download *statementDownload) error {
-	// A statement has no timeout, so a call that has one selects the gateway.
-	if _, err := sendCall[struct{}](ctx, c, &call{method: http.MethodGet, path: "/readyz", hasNoAnswer: true}); err != nil {
+	// A statement has no timeout, so a request that has one selects the gateway.
+	if err := c.sendRequest(ctx, api.NewReadinessRequest()); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silenceTimer := time.AfterFunc(maxSilence, func() { cancel(errors.New("the gateway has stopped sending the statement")) })
 	defer silenceTimer.Stop()
-	return c.callSelectedGateway(func(gateway *api.Client) error {
+	return c.sendToSelectedGateway(func(gateway *api.Client) error {
 		body, err := gateway.OpenDownload(ctx, download.getPath())
 		if err != nil {
 			return err
 		}
 		defer body.Close()
-		return download.receiveAnswer(body, silenceTimer)
+		return download.receiveResponse(body, silenceTimer)
 	})
 }
 
-// statementDownload is one statement, across the answers that deliver it.
+// statementDownload is one statement, across the responses that deliver it.
 type statementDownload struct {
 	output      io.Writer
 	outputError error
@@ -137,14 +136,14 @@ func cutAnyPrefix(line []byte, prefixes ...string) (rest []byte, found bool) {
 	return rest, found
 }
 
-// receiveAnswer writes the lines of body once a cursor or the last line has followed them. The end of body proves
+// receiveResponse writes the lines of body once a cursor or the last line has followed them. The end of body proves
 // nothing, because a proxy may have ended it.
-func (d *statementDownload) receiveAnswer(body io.Reader, silenceTimer *time.Timer) error {
+func (d *statementDownload) receiveResponse(body io.Reader, silenceTimer *time.Timer) error {
 	var part []byte
 	for lines := bufio.NewReaderSize(body, maxLineSize); len(part) <= maxPartSize; {
 		line, err := lines.ReadSlice('\n')
 		if errors.Is(err, io.EOF) {
-			return errors.New("the answer ends before the last line of the statement")
+			return errors.New("the response ends before the last line of the statement")
 		}
 		if err != nil {
 			return err
@@ -170,5 +169,5 @@ func (d *statementDownload) receiveAnswer(body io.Reader, silenceTimer *time.Tim
 		d.progressTime = time.Now()
 		silenceTimer.Reset(maxPartSilence)
 	}
-	return fmt.Errorf("the answer has no cursor within %d bytes", maxPartSize)
+	return fmt.Errorf("the response has no cursor within %d bytes", maxPartSize)
 }

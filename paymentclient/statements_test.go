@@ -19,7 +19,11 @@ import (
 func TestSilentStatementIsResumedWithinTheResumeTimeout(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path == "/readyz" || request.URL.Query().Get("cursor") == "01" {
+		if request.URL.Path == "/readyz" {
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
+		if request.URL.Query().Get("cursor") == "01" {
 			fmt.Fprintln(writer, api.StatementClosingRow)
 			return
 		}
@@ -52,7 +56,7 @@ func TestSlowPartOfAStatementIsNoSilence(t *testing.T) {
 			}()
 			defer time.Sleep(time.Hour) // The goroutine must end first.
 			download := &statementDownload{output: io.Discard, cursor: "01", resumeTimer: time.AfterFunc(resumeTimeout, cancel)}
-			require.ErrorIs(t, download.receiveAnswer(body, time.AfterFunc(maxSilence, cancel)), expected)
+			require.ErrorIs(t, download.receiveResponse(body, time.AfterFunc(maxSilence, cancel)), expected)
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"strconv"
 
@@ -25,7 +24,7 @@ func newDayCommand() *cobra.Command {
 			Use: "current", Short: "Print the open business day and when it closes", Args: cobra.NoArgs,
 			Example: "  viewsync day current --dir cluster/replica-0",
 			RunE: func(command *cobra.Command, _ []string) error {
-				return options.printAnswer(command, http.MethodGet, api.CurrentDayPath, nil, &api.CurrentDay{})
+				return options.printResult(command, api.NewCurrentDayRequest(&api.CurrentDay{}))
 			},
 		}))
 }
@@ -42,12 +41,12 @@ func newDayGetCommand() *cobra.Command {
 			}
 			if date == 0 {
 				var current api.CurrentDay
-				if err := options.callGateway(command.Context(), http.MethodGet, api.CurrentDayPath, nil, &current); err != nil {
+				if err := options.sendRequest(command.Context(), api.NewCurrentDayRequest(&current)); err != nil {
 					return err
 				}
 				date = current.Date - 1
 			}
-			return options.printAnswer(command, http.MethodGet, api.GetDayPath(date), nil, &dayreport.Report{})
+			return options.printResult(command, dayreport.NewRequest(date, &dayreport.Report{}))
 		},
 	})
 }

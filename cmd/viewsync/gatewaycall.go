@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,7 +10,6 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
-	"mirova.example/viewsync/payment"
 )
 
 // gatewayOptions are the flags of the commands that call a gateway.
@@ -49,7 +47,8 @@ func (o *callOptions) addFlags(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-func (o *callOptions) callGateway(ctx context.Context, method, path string, body, answer any) error {
+// sendRequest retries request until the timeout of the command.
+func (o *callOptions) sendRequest(ctx context.Context, request *api.Request) error {
 	if o.timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", o.timeout)
 	}
@@ -60,36 +59,17 @@ func (o *callOptions) callGateway(ctx context.Context, method, path string, body
 	defer gateway.Close()
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
-	if err = api.Retry(ctx, func() error { return gateway.Call(ctx, method, path, body, answer) }); err != nil && api.IsRetryable(err) {
+	err = gateway.SendWithRetries(ctx, request)
+	if err != nil && api.IsRetryable(err) {
 		return fmt.Errorf("no answer; running the command again is safe: %w", err)
 	}
 	return err
 }
 
-// printAnswer is callGateway, and then prints answer.
-func (o *callOptions) printAnswer(command *cobra.Command, method, path string, body, answer any) error {
-	if err := o.callGateway(command.Context(), method, path, body, answer); err != nil {
+// printResult is sendRequest, and then prints the result.
+func (o *callOptions) printResult(command *cobra.Command, request *api.Request) error {
+	if err := o.sendRequest(command.Context(), request); err != nil {
 		return err
 	}
-	return printIndentedJSON(command.OutOrStdout(), answer)
-}
-
-// printOutcome submits transfer, and fails unless it has settled.
-func (o *callOptions) printOutcome(command *cobra.Command, path string, transfer *api.Payment) error {
-	var outcome api.Outcome
-	if err := o.printAnswer(command, http.MethodPost, path, transfer, &outcome); err != nil || outcome.Status == payment.StatusSettled {
-		return err
-	}
-	err := fmt.Errorf("the status of the %s is %s: %s", transfer.Purpose, outcome.Status, outcome.Reason)
-	if path == api.LiquidityPath && outcome.Status == payment.StatusUnknown {
-		return fmt.Errorf(`%w. It may repeat a transfer that the ledger no longer holds, also of another agent. Look for its ID in "export payments"; `+
-			"only if it is new, send it with --date set to the current business day. If that fails too, try another --id, or the next business day", err)
-	}
-	return err
-}
-
-func addTransferFlags(command *cobra.Command, transfer *api.Payment) {
-	addRequiredFlag(command, &transfer.ID, "id", "a payment ID that the member has not used for anything else")
-	command.Flags().StringVar(&transfer.Reference, "reference", "", "text for the statement")
-	command.Flags().StringVar(&transfer.Date, "date", "", "settlement date as YYYY-MM-DD")
+	return printIndentedJSON(command.OutOrStdout(), request.Result)
 }

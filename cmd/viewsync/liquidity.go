@@ -14,9 +14,9 @@ func newLiquidityCommand() *cobra.Command {
 }
 
 func newLiquiditySubcommand(name, summary string, purpose payment.Purpose) *cobra.Command {
-	var options callOptions
 	var owner uint16
-	transfer := api.Payment{Purpose: purpose.String()}
+	options := transferOptions{transfer: api.Payment{Purpose: purpose.String()}}
+	transfer := &options.transfer
 	command := &cobra.Command{
 		Use: name + " ACCOUNT AMOUNT", Short: summary, Args: cobra.ExactArgs(2),
 		Long:    summary + ".\nEach --id executes once, so running the command again is safe. The exit code is 0 only if it has settled.",
@@ -28,10 +28,9 @@ func newLiquiditySubcommand(name, summary string, purpose payment.Purpose) *cobr
 				transfer.Debtor = arguments[0]
 			}
 			transfer.ExpectedCreditorMember = getOptionalMember(command, "owner", owner)
-			return options.printOutcome(command, api.LiquidityPath, &transfer)
+			return options.printOutcome(command)
 		},
 	}
-	addTransferFlags(command, &transfer)
 	command.Flags().Uint16Var(&owner, "owner", 0, "the member that must own the account")
 	return options.addFlags(command)
 }

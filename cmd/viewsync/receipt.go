@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"time"
 
@@ -23,7 +22,7 @@ func newReceiptCommand() *cobra.Command {
 }
 
 func newReceiptGetCommand() *cobra.Command {
-	var options gatewayOptions
+	var options callOptions
 	var position string
 	command := &cobra.Command{
 		Use:   "get ID|--position SEQUENCE-INDEX",
@@ -39,23 +38,14 @@ payee names it by the sequence and the index in its statement or stream.`,
 			return cobra.ExactArgs(1)(command, arguments)
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			path, err := getReceiptPath(position, arguments)
+			if position == "" {
+				return printReceiptByID(command, &options, arguments[0])
+			}
+			parsed, err := api.ParsePosition(position)
 			if err != nil {
 				return err
 			}
-			_, gateway, err := options.openGateway()
-			if err != nil {
-				return err
-			}
-			defer gateway.Close()
-			var fetched receipt.Receipt
-			if err := gateway.Call(command.Context(), http.MethodGet, path, nil, &fetched); err != nil {
-				return err
-			}
-			if fetched.Signatures == nil {
-				return errors.New("the payment is pending and has no receipt yet")
-			}
-			return printIndentedJSON(command.OutOrStdout(), &fetched)
+			return options.printResult(command, receipt.NewRequestByPosition(parsed, &receipt.Receipt{}))
 		},
 	}
 	options.addFlags(command)
@@ -63,12 +53,18 @@ payee names it by the sequence and the index in its statement or stream.`,
 	return command
 }
 
-func getReceiptPath(position string, arguments []string) (string, error) {
-	if position == "" {
-		return api.GetPaymentPath(arguments[0]) + "/receipt", payment.ValidatePaymentID(arguments[0])
+func printReceiptByID(command *cobra.Command, options *callOptions, paymentID string) error {
+	if err := payment.ValidatePaymentID(paymentID); err != nil {
+		return err
 	}
-	parsed, err := api.ParsePosition(position)
-	return api.GetReceiptPath(parsed), err
+	var result receipt.LookupResult
+	if err := options.sendRequest(command.Context(), receipt.NewRequestByID(paymentID, &result)); err != nil {
+		return err
+	}
+	if result.Status == api.StatusPending {
+		return errors.New("the payment is pending and has no receipt yet")
+	}
+	return printIndentedJSON(command.OutOrStdout(), &result.Receipt)
 }
 
 // exitCodeRetiredSigners distinguishes a document that must be reissued from one that was never valid.

@@ -8,11 +8,11 @@ import (
 )
 
 func newReturnCommand() *cobra.Command {
-	var options callOptions
 	var positionText string
 	var payer uint16
 	original := &api.Original{}
-	transfer := api.Payment{Purpose: payment.PurposeReturn.String(), Original: original}
+	options := transferOptions{transfer: api.Payment{Purpose: payment.PurposeReturn.String(), Original: original}}
+	transfer := &options.transfer
 	command := &cobra.Command{
 		Use: "return AMOUNT", Short: "Pay back all or a part of a payment that the member received", Args: cobra.ExactArgs(1),
 		Long: `Pay back all or a part of a payment that the member received. All its returns together never exceed it.
@@ -29,10 +29,9 @@ Each --id executes once, so running the command again is safe. The exit code is 
 				original.Sequence, original.Index = position.Sequence, &position.Index
 			}
 			transfer.Amount, original.Member = arguments[0], getOptionalMember(command, "payer", payer)
-			return options.printOutcome(command, "/v1/payments", &transfer)
+			return options.printOutcome(command)
 		},
 	}
-	addTransferFlags(command, &transfer)
 	flags := command.Flags()
 	flags.StringVar(&positionText, "original-position", "", "SEQUENCE-INDEX of the payment")
 	flags.StringVar(&original.UETR, "original-uetr", "", "UETR of the payment")

@@ -13,21 +13,31 @@ const [clusterPath, gatewayUrl] = process.argv.slice(2);
 assert(gatewayUrl && process.env.VIEWSYNC_TOKEN, "usage: VIEWSYNC_TOKEN=TOKEN reconcile.mjs CLUSTER_FILE GATEWAY_URL");
 const cluster = readCluster(clusterPath);
 
-// The fencing token keeps a late copy of an abandoned call from paying after a lookup has answered 404.
-let fencingToken = "0.0";
+// A gateway repeats its status in a header. Any other response is from a proxy, which may have passed the request on.
+// A v0.4.0 gateway lacks the header, so a success also counts if it has a gateway's content type.
+function isFromGateway({ headers, ok, status }) {
+  const gatewayStatus = headers.get("Viewsync-Gateway-Status");
+  return gatewayStatus ? gatewayStatus === String(status) : ok && /json|csv/.test(headers.get("Content-Type"));
+}
 
-// Every call is safe to repeat, because a payment ID executes once.
-async function callGateway(path, body) {
-  const request = { method: body ? "POST" : "GET", body: JSON.stringify(body), headers: { Authorization: `Bearer ${process.env.VIEWSYNC_TOKEN}` } };
+// A refused payment has the status 409, and its outcome as the body.
+async function isResultOf(response, payment) {
+  if (!payment) return response.ok;
+  const outcome = await response.clone().json().catch(() => null);
+  return outcome?.id === payment.id && ["settled", "rejected", "unknown"].includes(outcome.status);
+}
+
+// Resends a GET, or the POST of a payment, until a gateway has responded. That is safe, because a payment ID executes once.
+async function callGateway(path, payment) {
+  const request = { method: payment ? "POST" : "GET", body: JSON.stringify(payment), headers: { Authorization: `Bearer ${process.env.VIEWSYNC_TOKEN}` } };
   for (let attempt = 1; ; attempt++) {
-    if (body) request.headers["Viewsync-Fence"] = fencingToken;
     const response = await fetch(gatewayUrl + path, request).catch((error) => new Response(String(error.cause), { status: 503 }));
-    if (response.ok) return response;
-    const failure = `${path} failed with status ${response.status}: ${await response.text()}`;
-    const nextToken = response.headers.get("Viewsync-Fence");
-    assert(attempt < MAX_ATTEMPTS && (nextToken || response.status === 429 || response.status >= 500), failure);
-    if (nextToken) fencingToken = nextToken;
-    else await sleep(RETRY_DELAY_MS);
+    if (isFromGateway(response) && await isResultOf(response, payment)) return response;
+    const failure = `${path} failed with status ${response.status}: ${await response.text().catch(String)}`;
+    const isRefusal = isFromGateway(response) && response.status >= 400 && response.status < 500 && response.status !== 429;
+    assert(!isRefusal, failure);
+    assert(attempt < MAX_ATTEMPTS, `the outcome is unknown, and running the program again is safe; ${failure}`);
+    await sleep(RETRY_DELAY_MS);
   }
 }
 

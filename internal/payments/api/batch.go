@@ -1,19 +1,57 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
-// maxBatchRetryDuration is less than the shortest duplicate window, which is one business day. So no payment that
-// executes after the first attempt of a batch expires before the last one, and admits a row that it had made a duplicate.
-const maxBatchRetryDuration = 20 * time.Hour
+// EncodedBatch is a Batch as JSON. Its requests are the attempts of one submission, and may not be concurrent.
+type EncodedBatch struct {
+	body       []byte
+	paymentIDs []string
+	// header is shared by the attempts, so that all refuse the same rows.
+	header http.Header
+}
 
-var errBatchRetryTimeout = fmt.Errorf("the first attempt of the batch began over %v ago, so a retry could execute its rows out of order", maxBatchRetryDuration)
+// EncodeBatch returns the body of the request that submits payments.
+func EncodeBatch(payments []Payment) (EncodedBatch, error) {
+	body, err := json.Marshal(Batch{Payments: payments})
+	batch := EncodedBatch{body: body, paymentIDs: make([]string, len(payments)), header: http.Header{}}
+	for index := range payments {
+		batch.paymentIDs[index] = payments[index].ID
+	}
+	if len(payments) > 1 {
+		batch.header.Set(BatchSequenceHeader, "0")
+	}
+	return batch, err
+}
+
+// GetSize returns the size of the body in bytes.
+func (b EncodedBatch) GetSize() int { return len(b.body) }
+
+// NewBatchRequest returns the request that submits batch, whose payments execute in order.
+func NewBatchRequest(batch EncodedBatch, result *BatchOutcome) *Request {
+	request := &Request{Method: http.MethodPost, Path: BatchesPath, Body: batch, Result: result}
+	request.resetResult = func() { result.Outcomes = make([]Outcome, 0, len(batch.paymentIDs)) }
+	request.MatchResult = func() error {
+		if len(result.Outcomes) != len(batch.paymentIDs) {
+			return fmt.Errorf("it has %d outcomes, expected %d", len(result.Outcomes), len(batch.paymentIDs))
+		}
+		for index, paymentID := range batch.paymentIDs {
+			if err := matchOutcome(&result.Outcomes[index], paymentID); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return request
+}
 
 // SubmitBatch returns the outcomes of payments, which execute in order. A caller with many batches
 // can run its three steps, EncodeBatch, SendBatch and DecodeOutcomes, on different goroutines.
@@ -22,69 +60,54 @@ func (c *Client) SubmitBatch(ctx context.Context, payments []Payment) ([]Outcome
 	if err != nil {
 		return nil, err
 	}
-	answer, err := c.SendBatch(ctx, batch)
-	if err != nil {
+	var result BatchOutcome
+	if err := c.Send(ctx, NewBatchRequest(batch, &result)); err != nil {
 		return nil, err
 	}
-	return answer.DecodeOutcomes()
+	return result.Outcomes, nil
 }
-
-// EncodedBatch is a Batch as JSON. Its calls are the attempts of one submission, and may not be concurrent.
-type EncodedBatch struct {
-	body         []byte
-	paymentCount int
-	// header is shared by the attempts, so that all refuse the same rows.
-	header http.Header
-	// firstAttemptTime points to the zero time until an attempt has begun.
-	firstAttemptTime *time.Time
-}
-
-// beginAttempt returns errBatchRetryTimeout if the attempt may not be sent.
-func (b EncodedBatch) beginAttempt() error {
-	now := time.Now()
-	if b.firstAttemptTime.IsZero() {
-		*b.firstAttemptTime = now
-	}
-	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
-	if b.paymentCount > 1 && max(now.Sub(*b.firstAttemptTime), now.Round(0).Sub(*b.firstAttemptTime)) > maxBatchRetryDuration {
-		return errBatchRetryTimeout
-	}
-	return nil
-}
-
-// GetSize returns the size of the body in bytes.
-func (b EncodedBatch) GetSize() int { return len(b.body) }
 
 // BatchAnswer is a BatchOutcome as JSON.
-type BatchAnswer EncodedBatch
-
-// EncodeBatch returns the body of the call that submits payments.
-func EncodeBatch(payments []Payment) (EncodedBatch, error) {
-	body, err := json.Marshal(Batch{Payments: payments})
-	header := http.Header{}
-	if len(payments) > 1 {
-		header.Set(BatchSequenceHeader, "0")
-	}
-	return EncodedBatch{body, len(payments), header, new(time.Time)}, err
+type BatchAnswer struct {
+	received   response
+	paymentIDs []string
 }
 
-// SendBatch returns once every payment of batch has an outcome.
+// SendBatch returns once every payment of batch has an outcome. It decodes only the first outcome, which shows that
+// a gateway has responded to this batch, so that the caller can send the next one meanwhile.
 func (c *Client) SendBatch(ctx context.Context, batch EncodedBatch) (BatchAnswer, error) {
-	if err := batch.beginAttempt(); err != nil {
+	received, err := c.fetchResponse(ctx, &Request{Method: http.MethodPost, Path: BatchesPath, Body: batch})
+	if err != nil {
 		return BatchAnswer{}, err
 	}
-	body, err := c.fetchAnswer(ctx, http.MethodPost, "/v1/payment-batches", batch.header, batch.body)
-	return BatchAnswer{body: body, paymentCount: batch.paymentCount}, err
+	if err := matchFirstOutcome(received.body, batch.paymentIDs); err != nil {
+		return BatchAnswer{}, received.newInvalidError("its body begins with %.80q: %.200v", received.body, err)
+	}
+	return BatchAnswer{received: received, paymentIDs: batch.paymentIDs}, nil
 }
 
-// DecodeOutcomes returns one outcome for each payment of the batch.
+func matchFirstOutcome(body []byte, paymentIDs []string) error {
+	if len(paymentIDs) == 0 {
+		return errors.New("a gateway refuses an empty batch")
+	}
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body))
+	for _, expected := range []string{"{", "outcomes", "["} {
+		if token, err := decoder.ReadToken(); err != nil || token.String() != expected {
+			return errors.New("expected a list of outcomes")
+		}
+	}
+	var first Outcome
+	if err := json.UnmarshalDecode(decoder, &first); err != nil {
+		return err
+	}
+	return matchOutcome(&first, paymentIDs[0])
+}
+
+// DecodeOutcomes returns one outcome for each payment of the batch, or an *InvalidResponseError.
 func (a BatchAnswer) DecodeOutcomes() ([]Outcome, error) {
-	decoded := BatchOutcome{Outcomes: make([]Outcome, 0, a.paymentCount)}
-	if err := json.Unmarshal(a.body, &decoded); err != nil {
+	var result BatchOutcome
+	if err := a.received.decodeResult(NewBatchRequest(EncodedBatch{paymentIDs: a.paymentIDs}, &result)); err != nil {
 		return nil, err
 	}
-	if len(decoded.Outcomes) != a.paymentCount {
-		return nil, fmt.Errorf("gateway returned %d outcomes for %d payments", len(decoded.Outcomes), a.paymentCount)
-	}
-	return decoded.Outcomes, nil
+	return result.Outcomes, nil
 }

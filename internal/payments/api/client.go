@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -26,9 +27,9 @@ import (
 )
 
 const (
-	// callTimeout exceeds the time after which a running gateway answers "outcome unknown".
-	callTimeout = 30 * time.Second
-	retryDelay  = 200 * time.Millisecond
+	// requestTimeout exceeds the time after which a running gateway answers "outcome unknown".
+	requestTimeout = 30 * time.Second
+	retryDelay     = 200 * time.Millisecond
 	// maxConnections leaves most of a gateway's connections to other programs. Further calls wait for a connection.
 	maxConnections = 2048
 	// IdleConnectionTimeout releases the connections of a burst, each of which holds a file and buffers in the gateway.
@@ -84,14 +85,23 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 	}
 	return &Client{
 		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
-		httpClient: &http.Client{Transport: transport}, tlsConfig: tlsConfig, fencingToken: new(atomic.Pointer[string]),
+		httpClient: newHTTPClient(transport), tlsConfig: tlsConfig, fencingToken: new(atomic.Pointer[string]),
 	}, nil
+}
+
+// newHTTPClient follows no redirect. A gateway sends none to a request with FenceHeader. A proxy's could turn a POST
+// that has executed into a GET, whose refusal would seem to be that of the POST.
+func newHTTPClient(transport http.RoundTripper) *http.Client {
+	return &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
 }
 
 // WithTransport returns a client of the same gateway that makes its calls through a new transport.
 func (c *Client) WithTransport(newTransport func(*tls.Config) http.RoundTripper) *Client {
 	copied := *c
-	copied.httpClient = &http.Client{Transport: newTransport(c.tlsConfig)}
+	copied.httpClient = newHTTPClient(newTransport(c.tlsConfig))
 	return &copied
 }
 
@@ -122,14 +132,14 @@ func newTLSConfig(certificatePath string) (*tls.Config, error) {
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// IsRetryable reports whether the same call may succeed later: the gateway was unreachable or busy,
-// or did not know the outcome yet.
+// IsRetryable reports whether the same request may succeed later: the gateway was unreachable or busy, or did
+// not know the outcome yet, or the response was not the gateway's.
 func IsRetryable(err error) bool {
 	if failure, ok := errors.AsType[*Error](err); ok {
 		return failure.HTTPStatus == http.StatusTooManyRequests || failure.HTTPStatus >= http.StatusInternalServerError
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted && !errors.Is(err, errBatchRetryTimeout)
+	return !isUntrusted
 }
 
 // Retry repeats call until it succeeds or fails for good. If ctx ends first, it returns the last failure
@@ -151,7 +161,7 @@ func Retry(ctx context.Context, call func() error) (lastFailure error) {
 
 // SubmitPayment returns the outcome of one payment.
 func (c *Client) SubmitPayment(ctx context.Context, payment Payment) (outcome Outcome, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/payments", payment, &outcome)
+	err = c.Send(ctx, NewPaymentRequest(&payment, &outcome))
 	return outcome, err
 }
 
@@ -164,64 +174,77 @@ func GetAccountPath(accountID string) string { return "/v1/accounts/" + escapeSe
 // escapeSegment also escapes dots, so that the IDs "." and ".." are not read as relative segments.
 func escapeSegment(id string) string { return strings.ReplaceAll(url.PathEscape(id), ".", "%2E") }
 
-// Call sends body and decodes the answer into result; either may be nil. A refusal is an *Error.
-func (c *Client) Call(ctx context.Context, method, path string, body, result any) (err error) {
-	content, header := []byte(nil), http.Header{}
-	if batch, isEncoded := body.(EncodedBatch); isEncoded {
-		if err := batch.beginAttempt(); err != nil {
-			return err
-		}
-		content, header = batch.body, batch.header
-	} else if body != nil {
-		if content, err = json.Marshal(body); err != nil {
-			return err
-		}
-	}
-	var answer []byte
-	if change, isStatusChange := body.(*StatusChange); isStatusChange {
-		answer, err = c.sendStatusChange(ctx, path, change, content)
-	} else {
-		answer, err = c.fetchAnswer(ctx, method, path, header, content)
-	}
-	if err != nil || result == nil {
-		return err
-	}
-	return json.Unmarshal(answer, result)
-}
-
-func (c *Client) fetchAnswer(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if method != http.MethodGet {
-		return c.sendFencedCall(ctx, method, path, header, body)
-	}
-	answer, _, err := c.sendCall(ctx, method, path, nil, body)
-	return answer, err
-}
-
-// sendCall returns the header of any answer, also with an error.
-func (c *Client) sendCall(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
-	response, err := c.sendRequest(ctx, method, path, header, body)
+// Send makes one attempt of request. A gateway's refusal is an *Error. After any other error, the request may have
+// taken effect.
+func (c *Client) Send(ctx context.Context, request *Request) error {
+	received, err := c.fetchResponse(ctx, request)
 	if err != nil {
-		return nil, nil, err
+		return explainUnknownRoute(request, err)
 	}
-	defer response.Body.Close()
-	answer, err := readAnswer(response)
-	return answer, response.Header, err
+	return received.decodeResult(request)
 }
 
-// OpenDownload returns the body of a GET of path. Only ctx bounds its duration. A refusal is an *Error.
+// SendWithRetries is Retry of Send.
+func (c *Client) SendWithRetries(ctx context.Context, request *Request) error {
+	return Retry(ctx, func() error { return c.Send(ctx, request) })
+}
+
+// Call is Send without Request.MatchResult, for a caller that examines the result itself. body and result may be nil.
+func (c *Client) Call(ctx context.Context, method, path string, body, result any) error {
+	return c.Send(ctx, &Request{Method: method, Path: path, Body: body, Result: result})
+}
+
+// fetchResponse makes one attempt of request, and returns a response that is no failure.
+func (c *Client) fetchResponse(ctx context.Context, request *Request) (response, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if request.Body == nil {
+		return c.exchangeMessages(ctx, request, nil, nil)
+	}
+	if batch, isEncoded := request.Body.(EncodedBatch); isEncoded {
+		return c.sendFenced(ctx, request, batch.header, batch.body)
+	}
+	body, err := json.Marshal(request.Body)
+	if err != nil {
+		return response{}, err
+	}
+	header := http.Header{}
+	if change, isStatusChange := request.Body.(*StatusChange); isStatusChange {
+		if err := c.fetchStatusSequence(ctx, request, change, body); err != nil {
+			return response{}, err
+		}
+		header.Set(StatusSequenceHeader, strconv.FormatUint(change.sequence, 10))
+	}
+	return c.sendFenced(ctx, request, header, body)
+}
+
+// exchangeMessages sends one HTTP request. With an *Error, it also returns the response.
+func (c *Client) exchangeMessages(ctx context.Context, request *Request, header http.Header, body []byte) (response, error) {
+	opened, err := c.sendRequest(ctx, request.Method, request.getTarget(), header, body)
+	if err != nil {
+		return response{}, err
+	}
+	defer opened.Body.Close()
+	received, err := readResponse(opened)
+	if err != nil {
+		return response{}, err
+	}
+	return received, received.getFailure(request.Method)
+}
+
+// OpenDownload returns the body of a GET of path, which the caller must validate. Only ctx bounds its duration.
+// A refusal is an *Error.
 func (c *Client) OpenDownload(ctx context.Context, path string) (io.ReadCloser, error) {
-	response, err := c.sendRequest(ctx, http.MethodGet, path, nil, nil)
+	opened, err := c.sendRequest(ctx, http.MethodGet, path, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		_, err := readAnswer(response)
-		return nil, cmp.Or(err, fmt.Errorf("the status is %s, expected 200", response.Status))
+	if opened.StatusCode == http.StatusOK {
+		return opened.Body, nil
 	}
-	return response.Body, nil
+	defer opened.Body.Close()
+	received, err := readResponse(opened)
+	return nil, cmp.Or(err, received.getFailure(http.MethodGet), received.newInvalidError("expected status 200"))
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
@@ -244,19 +267,4 @@ func ReadBody(body io.Reader, contentLength int64) ([]byte, error) {
 	content := make([]byte, contentLength)
 	_, err := io.ReadFull(body, content)
 	return content, err
-}
-
-func readAnswer(response *http.Response) (answer []byte, err error) {
-	if answer, err = ReadBody(response.Body, response.ContentLength); err != nil || response.StatusCode < http.StatusMultipleChoices {
-		return answer, err
-	}
-	failure := &Error{HTTPStatus: response.StatusCode}
-	switch isJSON := json.Unmarshal(answer, failure) == nil; {
-	case isJSON && failure.Code != "":
-	case isJSON && response.StatusCode == http.StatusConflict:
-		return answer, nil // A refused payment has an error status, and an Outcome as its body.
-	default:
-		failure.Code, failure.Message = response.Status, "the answer is not from a gateway"
-	}
-	return nil, failure
 }

@@ -1,5 +1,10 @@
 package api
 
+import (
+	"errors"
+	"slices"
+)
+
 // The codes of an Error, apart from the ledger's reasons.
 const (
 	CodeInvalidRequest    = "invalid_request"
@@ -27,3 +32,9 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Code + ": " + e.Message }
+
+// HasCode reports whether err wraps an *Error with one of codes.
+func HasCode(err error, codes ...string) bool {
+	failure, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && slices.Contains(codes, failure.Code)
+}

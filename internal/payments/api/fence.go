@@ -7,28 +7,33 @@ import (
 	"net/http"
 )
 
-// sendFencedCall sends a call with a token that the gateway issued earlier, and resends it while the gateway refuses the
-// token. A copy that arrives after the call has ended is resent by nobody, so it cannot pass a later fence.
-// It updates header for the later attempts of the call.
-func (c *Client) sendFencedCall(ctx context.Context, method, path string, header http.Header, body []byte) ([]byte, error) {
+// sendFenced sends a request that may change state, with the latest fencing token, and resends it while the gateway
+// responds with a newer one. Nobody resends a copy that arrives after the caller has given up, so such a copy cannot
+// pass a later refusal record. sendFenced updates header for the later attempts of the request.
+func (c *Client) sendFenced(ctx context.Context, request *Request, header http.Header, body []byte) (response, error) {
 	header.Set(FenceHeader, InitialFencingToken)
 	if token := c.fencingToken.Load(); token != nil {
 		header.Set(FenceHeader, *token)
 	}
-	for mayHaveExecuted := false; ; {
-		answer, answerHeader, err := c.sendCall(ctx, method, path, header, body)
+	mayHaveExecuted := false
+	for {
+		received, err := c.exchangeMessages(ctx, request, header, body)
 		failure, isRefusal := errors.AsType[*Error](err)
-		token := answerHeader.Get(FenceHeader)
+		nextToken := received.header.Get(FenceHeader)
 		switch {
-		case isRefusal && token != "":
-			c.fencingToken.Store(&token)
-			header[FenceHeader], header[BusinessDayHeader] = []string{token}, answerHeader.Values(BusinessDayHeader)
-			header[BatchSequenceHeader] = answerHeader.Values(BatchSequenceHeader)
+		case isRefusal && nextToken != "":
+			c.fencingToken.Store(new(nextToken))
+			for _, name := range []string{FenceHeader, BatchSequenceHeader, version4BusinessDayHeader} {
+				if value := received.header.Get(name); value != "" {
+					header.Set(name, value)
+				}
+			}
 			mayHaveExecuted = mayHaveExecuted || failure.Code != CodeStaleFence
 		case err != nil && mayHaveExecuted:
-			return nil, &Error{HTTPStatus: http.StatusGatewayTimeout, Code: CodeOutcomeUnknown, Message: fmt.Sprintf("the call was interrupted, and its resend failed: %v", err)}
+			message := fmt.Sprintf("the request was interrupted, and its resend failed: %v", err)
+			return response{}, &Error{HTTPStatus: http.StatusGatewayTimeout, Code: CodeOutcomeUnknown, Message: message}
 		default:
-			return answer, err
+			return received, err
 		}
 	}
 }

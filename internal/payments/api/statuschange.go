@@ -2,31 +2,48 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
-	"strconv"
 
-	"github.com/go-json-experiment/json"
+	"mirova.example/viewsync/payment"
 )
 
-// StatusChange is the body for all attempts of one status change. Client.Call takes a pointer, and is not safe for
-// concurrent calls with the same one.
+// StatusChange is the body for all attempts of one status change. A Request takes a pointer.
 type StatusChange struct {
 	AccountStatusRequest
 	// sequence is 0 until a gateway has issued one.
 	sequence uint64
 }
 
-func (c *Client) sendStatusChange(ctx context.Context, path string, change *StatusChange, body []byte) ([]byte, error) {
-	for {
-		answer, err := c.fetchAnswer(ctx, http.MethodPut, path, http.Header{StatusSequenceHeader: {strconv.FormatUint(change.sequence, 10)}}, body)
-		if err != nil || change.sequence != 0 {
-			return answer, err
+// NewStatusChange returns the request that blocks, unblocks or closes an account.
+func NewStatusChange(accountID string, status payment.AccountStatus, account *Account) *Request {
+	change := &StatusChange{AccountStatusRequest: AccountStatusRequest{Status: status.String()}}
+	request := &Request{Method: http.MethodPut, Path: GetAccountStatusPath(accountID), Body: change, Result: account}
+	request.MatchResult = func() error {
+		if account.Status != change.Status {
+			return fmt.Errorf("the account has the status %.40q, expected %q", account.Status, change.Status)
 		}
-		// A gateway of an earlier build has ignored the header, and changed the status.
-		var account Account
-		if err := json.Unmarshal(answer, &account); err != nil || account.StatusSequence == 0 {
-			return answer, err
-		}
-		change.sequence = account.StatusSequence
+		return matchAccount(account, accountID)
 	}
+	return request
+}
+
+// fetchStatusSequence sets the sequence of change, unless an earlier attempt has. It changes no account.
+func (c *Client) fetchStatusSequence(ctx context.Context, request *Request, change *StatusChange, body []byte) error {
+	if change.sequence != 0 {
+		return nil
+	}
+	received, err := c.sendFenced(ctx, request, http.Header{StatusSequenceHeader: {"0"}}, body)
+	if err != nil {
+		return err
+	}
+	var account Account
+	if err := received.decodeResult(&Request{Result: &account}); err != nil {
+		return err
+	}
+	if account.StatusSequence == 0 {
+		return received.newInvalidError("it has no status_sequence")
+	}
+	change.sequence = account.StatusSequence
+	return nil
 }

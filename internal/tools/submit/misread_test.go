@@ -29,9 +29,9 @@ func checkMisreadRepeats(t *testing.T, text, savedID string, hasReadScope bool) 
 			writer.WriteHeader(http.StatusForbidden)
 			fmt.Fprintf(writer, `{"code": %q, "message": "the token lacks read-own"}`, api.CodeInsufficientScope)
 		case request.URL.Query().Get("id") == savedID:
-			fmt.Fprint(writer, `{"sequence": 5}`)
+			writeLookupResponse(writer, formatSavedPayment(savedID))
 		default:
-			fmt.Fprint(writer, `{}`)
+			writeLookupResponse(writer, "")
 		}
 	}))
 	defer server.Close()
@@ -41,7 +41,7 @@ func checkMisreadRepeats(t *testing.T, text, savedID string, hasReadScope bool) 
 	file, err := Validate(t.Context(), strings.NewReader(text), euroOptions)
 	require.NoError(t, err)
 	s := &sender{gateway: gateway, epochs: protocol.NewEpochs(newGenesis(protocol.Version3)), timeout: time.Minute}
-	return s.refuseMisreadRepeats(t.Context(), file)
+	return s.checkIDs(t.Context(), file, selectAll)
 }
 
 func TestMisreadIDIsFoundWithCharacterReferencesAndAfterASplit(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -18,36 +17,47 @@ import (
 
 const maxConcurrentLookups = 32
 
-// isSent reports whether row is a part of the body of its batch. An exported return, funding or defunding is
-// looked up instead.
-func isSent(row paymentfile.Payment) bool { return row.Purpose == payment.PurposePayment }
+// isSent reports whether row is a part of the body of its batch. An exported row is looked up instead if it is a
+// return, funding or defunding, or has an ID that a gateway refuses once the payment has expired.
+func isSent(row paymentfile.Payment) bool {
+	if row.ExportedPosition.Sequence == 0 {
+		return true
+	}
+	return row.Purpose == payment.PurposePayment && payment.ValidateNewPaymentID(row.ID) == nil
+}
 
-// preparedBatch is a batch with the body of its call.
+// convertRow returns the JSON form of a row that isSent accepts.
+func convertRow(row *paymentfile.Payment, currency payment.Currency) api.Payment {
+	if row.Return != nil {
+		return api.NewReturn(row.Return, currency)
+	}
+	return api.NewPayment(row.Transfer, currency)
+}
+
+// preparedBatch is a batch with the body of its request.
 type preparedBatch struct {
 	payments []paymentfile.Payment
 	body     api.EncodedBatch
 }
 
-// answeredBatch is a batch with the gateway's answer, which is nil if no row was sent.
-type answeredBatch struct {
+// sentBatch is a batch with the gateway's response, which is nil if no row was sent.
+type sentBatch struct {
 	payments []paymentfile.Payment
-	answer   *api.BatchAnswer
+	response *api.BatchAnswer
 }
 
 func prepareBatch(rows []paymentfile.Payment, currency payment.Currency) (preparedBatch, error) {
 	payments := make([]api.Payment, 0, len(rows))
 	for index := range rows {
-		if request := rows[index].Return; request != nil {
-			payments = append(payments, api.NewReturn(request, currency))
-		} else if isSent(rows[index]) {
-			payments = append(payments, api.NewPayment(rows[index].Transfer, currency))
+		if isSent(rows[index]) {
+			payments = append(payments, convertRow(&rows[index], currency))
 		}
 	}
 	body, err := api.EncodeBatch(payments)
 	return preparedBatch{rows, body}, err
 }
 
-// sender makes the calls for one file.
+// sender makes the requests for one file.
 type sender struct {
 	gateway  *api.Client
 	epochs   *protocol.Epochs
@@ -57,30 +67,51 @@ type sender struct {
 	maxBodySize int
 }
 
-func (s *sender) retryCall(ctx context.Context, call func(context.Context) error) error {
+func (s *sender) sendRequest(ctx context.Context, request *api.Request) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	return api.Retry(ctx, func() error { return call(ctx) })
+	return s.gateway.SendWithRetries(ctx, request)
 }
 
-// sendBatch emits the answer to batch or, if a proxy limits the size of a body, those to its parts.
-func (s *sender) sendBatch(ctx context.Context, batch preparedBatch, emit func(answeredBatch) error) error {
-	if !slices.ContainsFunc(batch.payments, isSent) {
-		return emit(answeredBatch{payments: batch.payments})
+// isTooLarge reports whether a gateway or a proxy has refused the size of a body.
+func isTooLarge(err error) bool {
+	invalid, isInvalid := errors.AsType[*api.InvalidResponseError](err)
+	return isInvalid && invalid.HTTPStatus == http.StatusRequestEntityTooLarge || api.HasCode(err, api.CodeTooLarge)
+}
+
+// fetchBatchResponse retries batch. It returns neither a response nor an error if batch is too large and can be divided.
+func (s *sender) fetchBatchResponse(ctx context.Context, batch preparedBatch) (response *api.BatchAnswer, _ error) {
+	isDivisible := len(batch.payments) > 1
+	if isDivisible && batch.body.GetSize() > s.maxBodySize {
+		return nil, nil
 	}
-	if isDivisible := len(batch.payments) > 1; batch.body.GetSize() <= s.maxBodySize || !isDivisible {
-		var answer api.BatchAnswer
-		err := s.retryCall(ctx, func(ctx context.Context) (err error) {
-			answer, err = s.gateway.SendBatch(ctx, batch.body)
-			return err
-		})
-		if err == nil {
-			return emit(answeredBatch{batch.payments, &answer})
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	err := api.Retry(ctx, func() error {
+		received, err := s.gateway.SendBatch(ctx, batch.body)
+		switch {
+		case err == nil:
+			response = &received
+		case isDivisible && isTooLarge(err):
+			s.maxBodySize = batch.body.GetSize() * 3 / 4
+			return nil
 		}
-		if failure, isRefusal := errors.AsType[*api.Error](err); !isRefusal || failure.HTTPStatus != http.StatusRequestEntityTooLarge || !isDivisible {
-			return describeMissingOutcomes(batch.payments, err)
-		}
-		s.maxBodySize = batch.body.GetSize() * 3 / 4
+		return err
+	})
+	return response, err
+}
+
+// sendBatch emits the response to batch or, if a proxy limits the size of a body, those to its parts.
+func (s *sender) sendBatch(ctx context.Context, batch preparedBatch, emit func(sentBatch) error) error {
+	if !slices.ContainsFunc(batch.payments, isSent) {
+		return emit(sentBatch{payments: batch.payments})
+	}
+	response, err := s.fetchBatchResponse(ctx, batch)
+	if err != nil {
+		return describeMissingOutcomes(batch.payments, err)
+	}
+	if response != nil {
+		return emit(sentBatch{batch.payments, response})
 	}
 	for half := range slices.Chunk(batch.payments, (len(batch.payments)+1)/2) {
 		part, err := prepareBatch(half, s.currency)
@@ -95,9 +126,9 @@ func (s *sender) sendBatch(ctx context.Context, batch preparedBatch, emit func(a
 }
 
 // collectOutcomes returns the outcome of each row of batch.
-func (s *sender) collectOutcomes(ctx context.Context, batch answeredBatch) (sent []api.Outcome, err error) {
-	if batch.answer != nil {
-		if sent, err = batch.answer.DecodeOutcomes(); err != nil {
+func (s *sender) collectOutcomes(ctx context.Context, batch sentBatch) (sent []api.Outcome, err error) {
+	if batch.response != nil {
+		if sent, err = batch.response.DecodeOutcomes(); err != nil {
 			return nil, err
 		}
 	}
@@ -122,25 +153,22 @@ func (s *sender) collectOutcomes(ctx context.Context, batch answeredBatch) (sent
 	return outcomes, nil
 }
 
-// findPayment decodes the lookup of paymentID into answer, which stays unchanged if no payment has that ID.
-func (s *sender) findPayment(ctx context.Context, paymentID string, answer any) error {
-	err := s.retryCall(ctx, func(ctx context.Context) error {
-		return s.gateway.Call(ctx, http.MethodGet, "/v1/payments?id="+url.QueryEscape(paymentID), nil, answer)
-	})
-	if failure, isRefusal := errors.AsType[*api.Error](err); isRefusal && failure.Code == api.CodeNotFound {
-		return nil
-	}
-	return err
+// findPayment returns the payment with exactly paymentID, or nil.
+func (s *sender) findPayment(ctx context.Context, paymentID string) (*api.OrderedPayment, error) {
+	return api.FindExactID(paymentID, func(lookup *api.Request) error { return s.sendRequest(ctx, lookup) })
 }
 
 // lookUpOutcome sets outcome to what a repeat of the exported row would get.
 func (s *sender) lookUpOutcome(ctx context.Context, row *paymentfile.Payment, outcome *api.Outcome) error {
-	if err := s.findPayment(ctx, row.ID, outcome); err != nil {
+	saved, err := s.findPayment(ctx, row.ID)
+	if err != nil {
 		return err
 	}
-	// Otherwise the ID has left the duplicate window, and may have been used again.
-	if outcome.Repeated = outcome.Position != nil && *outcome.Position == row.ExportedPosition; !outcome.Repeated {
-		*outcome = api.Outcome{ID: row.ID, Result: api.Result{Status: api.StatusUnknown, Reason: payment.ReasonExpiredDate.String()}}
+	if saved != nil && saved.Position == row.ExportedPosition {
+		*outcome = saved.GetRepeatOutcome()
+		return nil
 	}
+	// The ID has left the duplicate window, and may have been used again.
+	*outcome = api.Outcome{ID: row.ID, Result: api.Result{Status: api.StatusUnknown, Reason: payment.ReasonExpiredDate.String()}}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,7 +22,7 @@ func TestExportedReturnRepeatsOnlyWhileItsIDNamesItsPosition(t *testing.T) {
 			fmt.Fprintf(writer, `{"id": %q, "status": "settled", "sequence": %d, "index": 0}`, id, sequence)
 			return
 		}
-		http.Error(writer, `{"code": "not_found"}`, http.StatusNotFound)
+		writeLookupResponse(writer, "")
 	}))
 	defer server.Close()
 	gateway, err := api.NewClientWithToken(server.URL, "token", nil)
@@ -33,7 +35,7 @@ func TestExportedReturnRepeatsOnlyWhileItsIDNamesItsPosition(t *testing.T) {
 		})
 	}
 	s, actual := &sender{gateway: gateway, timeout: time.Minute}, ""
-	require.NoError(t, s.sendBatch(t.Context(), batch, func(answered answeredBatch) error {
+	require.NoError(t, s.sendBatch(t.Context(), batch, func(answered sentBatch) error {
 		outcomes, err := s.collectOutcomes(t.Context(), answered)
 		for _, outcome := range outcomes {
 			actual += fmt.Sprintln(outcome.ID, outcome.Status, outcome.Repeated)
@@ -41,4 +43,25 @@ func TestExportedReturnRepeatsOnlyWhileItsIDNamesItsPosition(t *testing.T) {
 		return err
 	}))
 	require.Equal(t, actual, "recorded settled true\nused again unknown false\nexpired unknown false\n")
+}
+
+func TestBatchIsResentUntilTheResponseIsItsOwn(t *testing.T) {
+	bodies := []string{"<html>Maintenance</html>", `{}`, `{"outcomes": []}`, `{"outcomes": [` + formatSavedPayment("other") + `]}`, `{"outcomes": [` + formatSavedPayment("p") + `]}`}
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, bodies[requestCount.Add(1)-1])
+	}))
+	defer server.Close()
+	gateway, err := api.NewClientWithToken(server.URL, "token", nil)
+	require.NoError(t, err)
+	defer gateway.Close()
+	file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount\np,a,b,1.00\n"), euroOptions)
+	require.NoError(t, err)
+	var outcomes []api.Outcome
+	require.NoError(t, file.Send(t.Context(), gateway, nil, time.Minute, func(batch Batch) error {
+		outcomes = batch.Outcomes
+		return nil
+	}))
+	require.Equal(t, outcomes[0].ID, "p")
+	require.Equal(t, int(requestCount.Load()), len(bodies))
 }

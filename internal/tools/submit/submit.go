@@ -1,4 +1,4 @@
-// Package submit sends a payment file through a member's gateway.
+// Package submit sends or cancels a payment file through a member's gateway.
 //
 // It keeps no state of its own. The gateway answers a payment that it has seen with the original
 // outcome, so running a file again resumes it.
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/big"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -33,6 +34,7 @@ type File struct {
 	blockHashes  [][sha256.Size]byte
 	isXML        bool
 	hasMisreadID bool
+	hasIDError   bool
 }
 
 // Validate reads all of input. An error in the content is a *paymentfile.Error.
@@ -46,14 +48,39 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 	if err != nil {
 		return nil, err
 	}
-	return file, file.readPayments(func(next paymentfile.Payment) error {
+	var sum, amount big.Int
+	err = file.readPayments(func(next paymentfile.Payment) error {
 		if next.HasShortenedReference {
 			file.ShortenedCount++
 		}
 		file.PaymentCount++
-		file.hasMisreadID = file.hasMisreadID || next.MisreadID != "" || next.MisreadIDCandidates != ""
+		file.hasMisreadID = file.hasMisreadID || hasMisreadID(&next)
+		file.hasIDError = file.hasIDError || next.IDError != nil
+		sum.Add(&sum, amount.SetInt64(next.Amount))
 		return context.Cause(ctx)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return file, file.checkTotals(&sum)
+}
+
+// checkTotals compares the file, whose amounts add up to sum, with the totals that its options expect.
+func (f *File) checkTotals(sum *big.Int) error {
+	expectedCount := f.options.ExpectedCount
+	if expectedCount != nil && *expectedCount != f.PaymentCount {
+		return fmt.Errorf("the file has %d payments, but --expected-count is %d", f.PaymentCount, *expectedCount)
+	}
+	expectedSum := f.options.ExpectedSum
+	formatAmount := f.options.Currency.FormatAmount
+	switch {
+	case expectedSum == nil:
+	case !sum.IsInt64():
+		return fmt.Errorf("the sum of the amounts exceeds 64-bit minor units, but --expected-sum is %s", formatAmount(*expectedSum))
+	case sum.Int64() != *expectedSum:
+		return fmt.Errorf("the amounts add up to %s, but --expected-sum is %s", formatAmount(sum.Int64()), formatAmount(*expectedSum))
+	}
+	return nil
 }
 
 // rewindInput begins a pass over the bytes of the file.
@@ -88,13 +115,13 @@ type Batch struct {
 // gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
 func (f *File) Send(ctx context.Context, gateway *api.Client, epochs *protocol.Epochs, timeout time.Duration, report func(Batch) error) error {
 	s := &sender{gateway: gateway, epochs: epochs, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
-	if err := s.refuseMisreadRepeats(ctx, f); err != nil {
+	if err := s.checkIDs(ctx, f, selectAll); err != nil {
 		return fmt.Errorf("%w; nothing was sent", err)
 	}
-	sendBatches := func(ctx context.Context, emit func(answeredBatch) error) error {
+	sendBatches := func(ctx context.Context, emit func(sentBatch) error) error {
 		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error { return s.sendBatch(ctx, batch, emit) })
 	}
-	err := pipeline.Run(ctx, 0, sendBatches, func(batch answeredBatch) error {
+	err := pipeline.Run(ctx, 0, sendBatches, func(batch sentBatch) error {
 		outcomes, err := s.collectOutcomes(ctx, batch)
 		if err != nil {
 			return describeMissingOutcomes(batch.payments, err)
@@ -128,21 +155,33 @@ func estimateRowSize(row *paymentfile.Payment) int {
 }
 
 func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) error {
-	var payments []paymentfile.Payment
-	remainingCount, batchSize := f.PaymentCount, 0
-	return f.readPayments(func(next paymentfile.Payment) error {
-		if batchSize += estimateRowSize(&next); payments == nil {
-			payments = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments, maxBatchSize/batchSize))
-		}
-		remainingCount--
-		if payments = append(payments, next); len(payments) < cap(payments) && batchSize < maxBatchSize {
-			return nil
-		}
-		batch, err := prepareBatch(payments, f.options.Currency)
+	return f.readGroups(func(rows []paymentfile.Payment) error {
+		batch, err := prepareBatch(rows, f.options.Currency)
 		if err != nil {
 			return err
 		}
-		payments, batchSize = nil, 0
 		return emit(batch)
+	})
+}
+
+// readGroups passes consecutive payments that fit one batch to visit, which may keep them.
+func (f *File) readGroups(visit func([]paymentfile.Payment) error) error {
+	var rows []paymentfile.Payment
+	remainingCount := f.PaymentCount
+	batchSize := 0
+	return f.readPayments(func(next paymentfile.Payment) error {
+		batchSize += estimateRowSize(&next)
+		if rows == nil {
+			rows = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments, maxBatchSize/batchSize))
+		}
+		remainingCount--
+		rows = append(rows, next)
+		if len(rows) < cap(rows) && batchSize < maxBatchSize {
+			return nil
+		}
+		group := rows
+		rows = nil
+		batchSize = 0
+		return visit(group)
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/require"
@@ -23,17 +24,31 @@ var euroOptions = paymentfile.Options{
 	Currency: payment.Currency{Code: "EUR", Exponent: 2}, GetToday: func() (payment.Date, error) { return payment.ParseDate("2027-01-13") },
 }
 
+func formatSavedPayment(paymentID string) string {
+	return fmt.Sprintf(`{"id": %+q, "status": "settled", "sequence": 5, "index": 0}`, paymentID)
+}
+
+// writeLookupResponse responds with savedPayment, or with 404 if that is empty.
+func writeLookupResponse(writer http.ResponseWriter, savedPayment string) {
+	if savedPayment == "" {
+		writer.Header().Set(api.GatewayStatusHeader, "404")
+		http.Error(writer, `{"code": "not_found"}`, http.StatusNotFound)
+		return
+	}
+	fmt.Fprint(writer, savedPayment)
+}
+
 // sendToMock sends file to a gateway that answers each payment with getResult, and each lookup with savedPayment.
 func sendToMock(t *testing.T, file *File, version protocol.Version, savedPayment string, getResult func(api.Payment) api.Result) ([]api.Outcome, error) {
 	genesis := newGenesis(version)
 	return sendToMockWithReceipt(t, file, genesis, signReceipt(protocol.NewEpochs(genesis)), savedPayment, getResult)
 }
 
-// sendToMockWithReceipt is sendToMock for a gateway that issues receipt, and a sender that knows only genesis.
+// sendToMockWithReceipt is sendToMock for a gateway with the receipt issued, and a sender that knows only genesis.
 func sendToMockWithReceipt(
-	t *testing.T, file *File, genesis *protocol.Committee, receipt *query.Receipt, savedPayment string, getResult func(api.Payment) api.Result,
+	t *testing.T, file *File, genesis *protocol.Committee, issued *query.Receipt, savedPayment string, getResult func(api.Payment) api.Result,
 ) (outcomes []api.Outcome, _ error) {
-	encodedReceipt, err := json.Marshal(receipt)
+	encodedReceipt, err := json.Marshal(receipt.Receipt{Payment: api.OrderedPayment{Position: api.Position{Sequence: savedSequence}}, Receipt: *issued})
 	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == api.GetReceiptPath(api.Position{Sequence: savedSequence}) {
@@ -42,7 +57,7 @@ func sendToMockWithReceipt(
 		}
 		var batch api.Batch
 		if json.UnmarshalRead(request.Body, &batch) != nil {
-			fmt.Fprint(writer, savedPayment)
+			writeLookupResponse(writer, savedPayment)
 			return
 		}
 		var answer api.BatchOutcome
@@ -86,10 +101,10 @@ func TestOnlyValidatedBytesAreSent(t *testing.T) {
 			require.NoError(t, err)
 			input.Reset(testCase.content)
 			outcomes, err := sendToMock(t, file, protocol.MaxVersion, "", func(sent api.Payment) api.Result {
-				return api.Result{Status: sent.Amount}
+				return api.Result{Status: payment.StatusRejected, Reason: sent.Amount}
 			})
 			for _, outcome := range outcomes {
-				require.Equal(t, outcome.Status, "10.00")
+				require.Equal(t, outcome.Reason, "10.00")
 			}
 			require.ErrorIs(t, err, testCase.expectedError)
 			require.Equal(t, len(outcomes), testCase.expectedCount)
@@ -131,10 +146,10 @@ func TestPaymentThatWasSavedUnderAMisreadIDIsNotSent(t *testing.T) {
 		file, err := Validate(t.Context(), strings.NewReader(text), euroOptions)
 		require.NoError(t, err)
 		getResult := func(api.Payment) api.Result { return api.Result{Status: payment.StatusSettled} }
-		outcomes, err := sendToMock(t, file, protocol.Version3, `{"sequence": 5}`, getResult)
+		outcomes, err := sendToMock(t, file, protocol.Version3, formatSavedPayment(misreadID), getResult)
 		require.ErrorContains(t, err, fmt.Sprintf("under the misread ID %q", misreadID))
 		require.Equal(t, len(outcomes), 0)
-		for version, savedPayment := range map[protocol.Version]string{protocol.Version3: `{}`, protocol.Version4: `{"sequence": 5}`} {
+		for version, savedPayment := range map[protocol.Version]string{protocol.Version3: "", protocol.Version4: formatSavedPayment(misreadID)} {
 			outcomes, err = sendToMock(t, file, version, savedPayment, getResult)
 			require.NoError(t, err)
 			require.Equal(t, len(outcomes), file.PaymentCount)
@@ -162,4 +177,40 @@ func TestLongRowsMakeSmallerBatches(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, nextIndex, rowCount)
+}
+
+func TestUncleanIDIsSentOnlyIfItIsSavedInThatSpelling(t *testing.T) {
+	file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount\nfirst,a,b,1.00\np\u200b,a,b,1.00\n"), euroOptions)
+	require.NoError(t, err)
+	settle := func(api.Payment) api.Result { return api.Result{Status: payment.StatusSettled} }
+	for _, savedPayment := range []string{"", formatSavedPayment("p")} {
+		outcomes, err := sendToMock(t, file, protocol.Version4, savedPayment, settle)
+		require.ErrorContains(t, err, `line 3: id "p\u200b" contains the invisible character U+200B; nothing was sent`)
+		require.Equal(t, len(outcomes), 0)
+	}
+	outcomes, err := sendToMock(t, file, protocol.Version4, formatSavedPayment("p\u200b"), settle)
+	require.NoError(t, err)
+	require.Equal(t, len(outcomes), 2)
+}
+
+func TestFileMustHaveItsExpectedTotals(t *testing.T) {
+	const header, maxAmount = "id,debtor,creditor,amount,note\n", "92233720368547758.07"
+	options := euroOptions
+	options.IgnoredColumns = []string{"note"}
+	options.ExpectedCount = new(2)
+	options.ExpectedSum = new(int64(200))
+	for _, text := range []string{header + "1,a,b,0.50,\n2,a,b,1.50,", formatDocument("UTF-8", "1") + formatDocument("UTF-8", "2")} {
+		_, err := Validate(t.Context(), strings.NewReader(text), options)
+		require.NoError(t, err)
+	}
+	for text, expected := range map[string]string{
+		header + "1,a,b,2.00,\n":                                        "the file has 1 payments, but --expected-count is 2",
+		header + "1,a,b,2.00,\"\n2,a,b,1.00,\"\n":                       "the file has 1 payments",
+		formatDocument("UTF-8", "1"):                                    "the file has 1 payments",
+		header + "1,a,b,0.50,\n2,a,b,1.05,\n":                           "the amounts add up to 1.55, but --expected-sum is 2.00",
+		header + "1,a,b," + maxAmount + ",\n2,a,b," + maxAmount + ",\n": "exceeds 64-bit minor units",
+	} {
+		_, err := Validate(t.Context(), strings.NewReader(text), options)
+		require.ErrorContains(t, err, expected)
+	}
 }

@@ -2,13 +2,11 @@ package submit
 
 import (
 	"context"
-	"errors"
-	"net/http"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -29,13 +27,12 @@ func (s *sender) mayBeVersion2Repeat(row *paymentfile.Payment, outcome *api.Outc
 // lookUpVersion2Outcome returns the first outcome of row if that was saved without its creditor member, in no known
 // epoch after version 2. If the token allows no lookup, it sets the status of outcome to unknown.
 func (s *sender) lookUpVersion2Outcome(ctx context.Context, row *paymentfile.Payment, outcome *api.Outcome) (repeat *api.Outcome, _ error) {
-	var saved api.OrderedPayment
-	err := s.findPayment(ctx, row.ID, &saved)
-	if failure, isRefusal := errors.AsType[*api.Error](err); isRefusal && failure.Code == api.CodeInsufficientScope {
+	saved, err := s.findPayment(ctx, row.ID)
+	if api.HasCode(err, api.CodeInsufficientScope) {
 		outcome.Status = api.StatusUnknown
 		return nil, nil
 	}
-	if err != nil || saved.Sequence == 0 || !precedesVersion3(s.epochs, saved.Sequence) {
+	if saved == nil || saved.Sequence == 0 || !precedesVersion3(s.epochs, saved.Sequence) {
 		return nil, err
 	}
 	// A saved return has no such encoding, and equals no row.
@@ -44,7 +41,7 @@ func (s *sender) lookUpVersion2Outcome(ctx context.Context, row *paymentfile.Pay
 	transfer.CreditorMember, transfer.HasCreditorMember = 0, false
 	rowInstruction, err := payment.AppendTransfer(nil, transfer)
 	if err == nil && payment.HasSameContent(savedInstruction, rowInstruction) {
-		repeat = &api.Outcome{ID: row.ID, Result: saved.Result, Position: &saved.Position, Time: saved.Time, Repeated: true}
+		repeat = new(saved.GetRepeatOutcome())
 	}
 	return repeat, err
 }
@@ -78,13 +75,10 @@ func (s *sender) fetchEpochsThrough(ctx context.Context, position api.Position) 
 	if s.epochs.Latest().Version >= protocol.Version3 {
 		return s.epochs, nil
 	}
-	var receipt query.Receipt
-	err := s.retryCall(ctx, func(ctx context.Context) error {
-		return s.gateway.Call(ctx, http.MethodGet, api.GetReceiptPath(position), nil, &receipt)
-	})
-	if err != nil {
+	var issued receipt.Receipt
+	if err := s.sendRequest(ctx, receipt.NewRequestByPosition(position, &issued)); err != nil {
 		return nil, err
 	}
-	_, epochs, err := receipt.Verify(s.epochs)
+	_, epochs, err := issued.Receipt.Verify(s.epochs)
 	return epochs, err
 }

@@ -52,7 +52,7 @@ func TestStaleEpochsHideNoChangedRow(t *testing.T) {
 	for expected, receipt := range map[string]*query.Receipt{
 		payment.StatusSettled:  signReceipt(activateVersion3(genesis, savedSequence)),
 		payment.StatusRejected: signReceipt(activateVersion3(genesis, savedSequence-1)),
-		payment.StatusUnknown:  {},
+		payment.StatusUnknown:  {Signatures: []query.ReceiptSignature{{}}},
 	} {
 		outcomes, err := sendToMockWithReceipt(t, file, genesis, receipt, savedPayment, func(api.Payment) api.Result {
 			return api.Result{Status: payment.StatusRejected, Reason: payment.ReasonDuplicateID.String()}
