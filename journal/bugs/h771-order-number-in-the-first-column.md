@@ -1,4 +1,4 @@
-# H771: a first value such as `#4711` refuses a valid file (open)
+# H771: a first value such as `#4711` refuses a valid file
 
 **Found by** the independent check of the fix of [W730](w730-commented-out-row.md), which caused it.
 
@@ -13,3 +13,5 @@ The error names the remedy: enclose the value in quotes.
 The same holds for `//`.
 
 **Test.** `TestUnquotedOrderNumberInAFirstReferenceColumnIsRead` is expected to fail.
+
+**Closed after v0.4.0.** The refusal is now a stated rule of the format, which no longer depends on the other rows. See [file-rules.md](../file-rules.md).

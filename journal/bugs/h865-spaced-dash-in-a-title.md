@@ -1,4 +1,4 @@
-# H865 (open): a number after a spaced dash in a title counts as a year
+# H865: a number after a spaced dash in a title counts as a year
 
 - **Found by** an independent check of the fix for [W673](w673-misread-titles.md).
 - **Symptom.** Files under `Dec 1 - 31 payroll` or `Jan 8 - 30 payments`, which 7ebecb2 paid, are refused for dates of 2031 and 2030. `Jan 1 - 15 payroll` pays before 15 January.
@@ -14,3 +14,5 @@
 All were undone, because an early payment is worse than a refusal that names the title.
 
 An independent check found that the undoing restores `title.go` of 6b943aa, and changes no test of that commit.
+
+**Closed after v0.4.0.** A date without a year is no longer interpreted. See [file-rules.md](../file-rules.md).

@@ -1,4 +1,4 @@
-# H866: an address of two lines refused an ordinary file (narrowed)
+# H866: an address of two lines refused an ordinary file
 
 - **Found by** an independent check of the fix for [W621](w621-stray-quotes-splice-rows.md), which caused it.
 - **Symptom.** A file that 7ebecb2 paid was refused for an ignored value with `Via Roma, 12` above `Centro, Milano, MI, Italy`.
@@ -9,3 +9,5 @@
 - **Test.** `TestAddressOfTwoLinesIsNoPairOfRows` fails without the fix, requires the refusal of seven pairs of rows with uneven spacing, and has an expected failure.
 
 **Independent check.** On real processes the first fix dropped a spaced row between stray quotes if its amount had a no-break space before `€`, and joined two unevenly spaced rows with ditto marks. Both are refused again, and are in the test. A value that begins with a separator is no prose.
+
+**Closed after v0.4.0.** `--expected-count` now decides between the two readings. See [file-rules.md](../file-rules.md).

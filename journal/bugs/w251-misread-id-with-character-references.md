@@ -13,3 +13,17 @@
 - **Tests.** `TestMisreadIDIsFoundWithCharacterReferencesAndAfterASplit`, `TestCorrectlyReadIDIsNoMisreadID`. `TestMisreadIDIsFoundAfterAnyDocumentWasSplitOff` is expected to fail.
 
 **Independent check.** After 7ebecb2 had paid concatenated documents, `submit` refused the ID with a character reference and the split file, before and after the upgrade. On two cores, 10,000 non-ASCII IDs took 13 s in place of 0.4 s, and 2 s with a token that can only pay.
+
+## No exact fix exists
+
+The release did not store the ID. We ran `submit` of v0.3.0 against a mock gateway on two files. Each had a first document in ISO-8859-8
+and a second in UTF-8, whose ID was `MÄRZ` in one file and `MÖRZ` in the other. Both requests were identical, with the ID `M`, two U+FFFD and `RZ`.
+So both histories leave the same ledger and outbox. Now the split document with `MÄRZ` arrives. After the first history it must repeat, and after the second
+it must pay. No program can do both, with any scope or index.
+
+A program could only refuse both. The gateway would need a further key for every saved non-ASCII ID, made of its ASCII characters, accounts and amount.
+That key is equal for each month's `工资一月` and `工资二月` of one employee, so it would stop valid payments for good, in order to guard a file that was paid
+by v0.3.0 or earlier, had concatenated documents in mixed encodings, was split afterwards, and is submitted again. We did not build it.
+
+**The step that avoids it.** Before submitting a part of an XML file that v0.3.0 or earlier has paid, compare its non-ASCII IDs with `viewsync export payments`.
+The unsplit file is always detected.

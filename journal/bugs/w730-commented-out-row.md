@@ -9,3 +9,5 @@
 - **Tests.** `TestCommentedOutRowIsRefused`, `TestRowCommentedOutWithSlashesIsRefused`; `TestFileWithOnlyCommentedOutRowsPaysNothing` is expected to fail.
 
 **Independent check.** The test of `//` fails without its fix. On real processes such a row is refused, and IDs that begin with one slash pay.
+
+**Closed after v0.4.0.** Every unquoted first field with a comment marker is now refused, also in an export. See [file-rules.md](../file-rules.md).
