@@ -29,7 +29,7 @@ func TestOwnRowsOfAnExportRepeatAndNoOtherOutputPays(t *testing.T) {
 	debtor, creditor := payment.GenerateAccount(0, 4).ID, payment.GenerateAccount(1, 4).ID
 	_, paymentError := member.PayBatch(ctx, []payment.Transfer{
 		{ID: "007", Debtor: debtor, Creditor: creditor, Amount: 1},
-		{ID: " 007 ", Debtor: strings.ToLower(debtor), Creditor: creditor, Amount: 2, Reference: ` =1+1;"ü", `},
+		{ID: "#007", Debtor: strings.ToLower(debtor), Creditor: creditor, Amount: 2, Reference: ` =1+1;"ü", `},
 		{ID: "1E+5", Debtor: debtor, Creditor: creditor, Amount: -3},
 		{ID: "wrong member", Debtor: debtor, Creditor: creditor, Amount: 4, CreditorMember: 2, HasCreditorMember: true},
 		{

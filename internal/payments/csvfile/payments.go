@@ -33,7 +33,7 @@ var paymentColumns = []column{
 	debtorColumn:         {name: "debtor", kind: kindIdentifier, aliases: []string{"debtoraccount", "debtoriban"}},
 	creditorColumn:       {name: "creditor", kind: kindIdentifier, aliases: []string{"creditoraccount", "creditoriban"}},
 	amountColumn:         {name: "amount", kind: kindNumber, hasCurrency: true},
-	referenceColumn:      {name: "reference", isOptional: true},
+	referenceColumn:      {name: "reference", kind: kindText, isOptional: true},
 	dateColumn:           {name: "date", kind: kindIdentifier, aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true},
 	uetrColumn:           {name: "uetr", kind: kindIdentifier, isOptional: true},
 	endToEndIDColumn:     {name: "end_to_end_id", kind: kindIdentifier, isOptional: true},
