@@ -10,7 +10,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway"
 	"mirova.example/viewsync/internal/network/bootstrap"
-	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/server"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/logqueue"
@@ -57,7 +57,7 @@ func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress str
 		return nil
 	}
 	if err == nil {
-		err = ledgerconfig.CheckDirectory(directory)
+		err = paymentconfig.CheckDirectory(directory)
 	}
 	if err != nil {
 		return markPermanentFailure(err)

@@ -22,8 +22,3 @@ func NewLedger(directory *config.Directory) (*ledger.Ledger, error) {
 	}
 	return ledger.New(ledgerConfig), nil
 }
-
-// CheckDirectory is paymentconfig.CheckDirectory.
-func CheckDirectory(directory *config.Directory) error {
-	return paymentconfig.CheckDirectory(directory)
-}
