@@ -186,13 +186,26 @@ func (result *Result) GetBusinessDay() Date { return max(result.Partition, resul
 // IsRecorded reports whether a transfer with this result has used up its ID and UETR, and so belongs
 // in its member's index. Any other transfer may be submitted again. PaymentCount and Digest cover the
 // recorded transfers from version 2 on.
-func (result *Result) IsRecorded() bool {
-	switch result.Reason {
+func (result *Result) IsRecorded() bool { return result.Reason.isFinal() && !result.IsUnfenced }
+
+// IsFinalFor reports whether the result is the outcome of transfer: the transfer is recorded, or a trial cluster
+// has executed it outside the paying session.
+func (result *Result) IsFinalFor(transfer *Fields) bool {
+	if !result.IsUnfenced {
+		return result.IsRecorded()
+	}
+	isRefusedLiquidity := transfer.Purpose.IsLiquidity() && result.Reason == ReasonNotAuthorized
+	return result.Reason.isFinal() && !isRefusedLiquidity && !transfer.IsCancellation
+}
+
+// isFinal is false for the reasons that never use up an ID.
+func (reason Reason) isFinal() bool {
+	switch reason {
 	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate,
 		ReasonReturnExceedsOriginal, ReasonUnknownOriginal, ReasonAmbiguousOriginal:
 		return false
 	default:
-		return !result.IsUnfenced
+		return true
 	}
 }
 

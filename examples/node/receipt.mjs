@@ -7,12 +7,14 @@ import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
 const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20, MAX_PROOF_SIZE = 4 << 20;
+const CANCELLATION_TAG = 17, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 4096;
 const PURPOSES = ["payment", "funding", "defunding", "return"];
 const REASONS = [
   "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",
   "account_limit", "malformed_instruction", "not_paying_session", "future_date", "expired_date", "ambiguous_account",
   "wrong_creditor_member", "creditor_member_required", "invalid_iban", "bank_code_not_owned", "account_blocked",
   "account_closed", "account_not_empty", "liquidity_limit", "return_exceeds_original", "unknown_original",
+  "ambiguous_original", "cancelled",
 ];
 
 class ByteReader {
@@ -162,6 +164,8 @@ function decodeInstruction(cluster, data) {
     [payment.id, payment.debtor, payment.creditor] = [...reader.readFixed(3)].map((size) => reader.readText(size));
     return { ...payment, reference: reader.readText(reader.remainingSize) };
   }
+  if (flags === CANCELLATION_TAG) flags = reader.readNumber(1);
+  assert(flags >= 128 || (flags >= 65 && flags <= 67), "the instruction is not a payment");
   if (flags < 128) {
     payment.purpose = PURPOSES[flags - 64];
     if (payment.purpose === "return") {
@@ -192,6 +196,15 @@ function decodeResult(data) {
   while (reader.remainingSize > 1) fields[reader.readNumber(1)] = Number(reader.readVarint());
   if (fields[129] === 0) return { status: "settled", creditor_member: fields[130] };
   return { status: fields[129] === 11 ? "unknown" : "rejected", reason: REASONS[fields[129]] };
+}
+
+// Returns the cancelled payment if transfer is a cancellation of protocol version 4, and otherwise transfer.
+function restoreCancelledPayment(transfer) {
+  const { expected_creditor_member: marker, ...cancelled } = transfer;
+  const hasMarker = marker >= CANCELLATION_MARKER && marker <= CANCELLATION_MARKER + MAX_MEMBER_COUNT;
+  if (!hasMarker || !transfer.amount.startsWith("-") || transfer.reason !== "invalid_amount") return transfer;
+  if (marker > CANCELLATION_MARKER) cancelled.expected_creditor_member = marker - CANCELLATION_MARKER - 1;
+  return { ...cancelled, amount: transfer.amount.slice(1), reason: "cancelled" };
 }
 
 function formatTime(nanoseconds) {
@@ -255,8 +268,8 @@ export function verifyReceipt(cluster, text) {
 
   const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction), ...decodeResult(result) };
   if (time !== 0n) signed.time = formatTime(time);
-  assert.deepEqual(payment, signed);
-  return signed;
+  assert.deepEqual(payment, payment.reason === "cancelled" ? restoreCancelledPayment(signed) : signed);
+  return payment;
 }
 
 // Either path may lead through a symbolic link.

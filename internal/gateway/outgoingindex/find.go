@@ -1,11 +1,14 @@
 package outgoingindex
 
 import (
+	"errors"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
+
+var errLacksSubjectKeys = errors.New("an earlier release has indexed the outbox, and its keys are not yet complete")
 
 // RecordedRefusal is a refusal with its position.
 type RecordedRefusal struct {
@@ -31,9 +34,12 @@ type Match struct {
 // Find returns a Match for each subject, with one probe of the index for each. If refusalsAfter is 0,
 // Match.Refusals is empty. Find reads in parallel, so one call with many subjects is faster than many calls.
 func (o *Outbox) Find(subjects []payment.Subject, refusalsAfter protocol.Sequence) ([]Match, error) {
+	if o.LacksSubjectKeys() {
+		return nil, errLacksSubjectKeys
+	}
 	keys := make([]string, len(subjects))
 	for index, subject := range subjects {
-		keys[index] = o.getLookupKey(subject)
+		keys[index] = getSubjectKey(subject)
 	}
 	matches := make([]Match, len(subjects))
 	err := o.store.Load().FindWithSeries(keys, getRefusalKey, func(index int, value []byte) (endsSeries bool) {
@@ -59,14 +65,6 @@ func (o *Outbox) Find(subjects []payment.Subject, refusalsAfter protocol.Sequenc
 func compareRefusals(first, second RecordedRefusal) int {
 	position := Record{Sequence: first.Sequence, Index: first.Index}
 	return position.comparePosition(second.Sequence, second.Index)
-}
-
-// getLookupKey is getSubjectKey, except that an index without subject keys has only the saved spelling of an ID.
-func (o *Outbox) getLookupKey(subject payment.Subject) string {
-	if subject.Kind == payment.SubjectPaymentID && o.LacksSubjectKeys() {
-		return subject.Text
-	}
-	return getSubjectKey(subject)
 }
 
 func (keys *identifiers) hasSubject(subject payment.Subject) bool {

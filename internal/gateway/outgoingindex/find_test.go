@@ -126,8 +126,8 @@ func TestIndexOfAnEarlierReleaseGainsItsKeysOnce(t *testing.T) {
 
 	o = openSigned()
 	require.Equal(t, o.LacksSubjectKeys(), true)
-	requireMatch(t, o, payment.Subject{Text: "padded  "}, 0, 1, 0)
-	requireMatch(t, o, polledSubject, 0, 0, 0)
+	_, err := o.Get("padded")
+	require.ErrorIs(t, err, errLacksSubjectKeys)
 	require.NoError(t, errors.Join(o.AddSubjectKeys(t.Context()), o.Close()))
 
 	o = openSigned()

@@ -129,8 +129,8 @@ func appendDistinct(listed []string, keys ...string) []string {
 	return listed
 }
 
-// LacksSubjectKeys reports whether a release up to v0.4.0 has written the index. Find then misses refusals and
-// other spellings of an ID, so a gateway must not pay before AddSubjectKeys.
+// LacksSubjectKeys reports whether a release up to v0.4.0 has written the index. Find would miss refusals and
+// other spellings of an ID, so it fails until AddSubjectKeys has succeeded.
 func (o *Outbox) LacksSubjectKeys() bool { return o.store.Load().LacksAddedKeys() }
 
 // AddSubjectKeys reads every record, and makes LacksSubjectKeys false. The rest of the index is kept.

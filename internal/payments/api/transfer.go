@@ -7,17 +7,38 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// DecodeTransfer decodes entry into instruction, and reports whether it is an ordered payment of any purpose.
+// DecodeTransfer decodes entry into instruction, and reports whether it is the final outcome of a payment of any
+// purpose. Streams, statements, exports and receipts show only those entries: after any other, the same ID can
+// still settle, or has an outcome elsewhere.
 func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (result payment.Result, isPayment bool, err error) {
-	if isValid := instruction.Interpret(entry.Instruction) == nil; !isValid || instruction.Kind != payment.KindTransfer {
+	if instruction.Interpret(entry.Instruction) != nil || instruction.Kind != payment.KindTransfer {
 		return result, false, nil
 	}
 	if result, err = payment.DecodeOutcome(entry.Instruction, entry.Result); err != nil {
 		return result, false, fmt.Errorf("result at sequence %d, index %d: %w", entry.Sequence, entry.Index, err)
 	}
-	// A superseded gateway's attempt is no outcome: its successor may have made the payment. Nor is a repeat
-	// of another member's funding or defunding.
-	return result, result.Reason != payment.ReasonNotPayingSession && result.GetFirstOutcome().Sequence == 0, nil
+	return result, result.IsFinalFor(&instruction.Fields), nil
+}
+
+// DecodeEntry returns the payment in entry, or nil unless DecodeTransfer reports one.
+func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+	var instruction payment.Instruction
+	result, isPayment, err := DecodeTransfer(entry, &instruction)
+	if !isPayment {
+		return nil, err
+	}
+	return NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil
+}
+
+// NewOrderedPayment returns the JSON form of transfer and result, which were decoded from entry.
+func NewOrderedPayment(entry *query.Entry, transfer payment.Transfer, result *payment.Result, currency payment.Currency) *OrderedPayment {
+	return &OrderedPayment{
+		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
+		Time:     entry.Time.ToTime(),
+		Member:   entry.Member,
+		Payment:  NewPayment(transfer, currency),
+		Result:   newResult(result),
+	}
 }
 
 // DecodeOutcome returns the JSON form of the ledger's result of a transfer or of its cancellation.

@@ -12,7 +12,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -202,22 +201,6 @@ type OrderedPayment struct {
 	Member protocol.MemberID `json:"member"`
 	Payment
 	Result
-}
-
-// DecodeEntry returns the payment in entry, or nil if entry holds another kind of instruction.
-func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
-	var instruction payment.Instruction
-	result, isPayment, err := DecodeTransfer(entry, &instruction)
-	if !isPayment {
-		return nil, err
-	}
-	return &OrderedPayment{
-		Position: Position{Sequence: entry.Sequence, Index: entry.Index},
-		Time:     entry.Time.ToTime(),
-		Member:   entry.Member,
-		Payment:  NewPayment(instruction.CopyTransfer(), currency),
-		Result:   newResult(&result),
-	}, nil
 }
 
 // AccountRequest asks to open an account.

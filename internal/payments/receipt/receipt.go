@@ -20,6 +20,9 @@ const format1Version = 1
 type Receipt struct {
 	Payment api.OrderedPayment `json:"payment"`
 	query.Receipt
+
+	// isProvisional is set by Verify. See IsFinal.
+	isProvisional bool
 }
 
 // New returns the receipt of the payment in the entry of attestation.
@@ -54,12 +57,37 @@ func (r *Receipt) Verify(known *protocol.Epochs, currency payment.Currency) (epo
 	if err != nil {
 		return nil, err
 	}
-	// Each field of the payment follows from the signed bytes, and each value has one spelling.
-	signed, err := api.DecodeEntry(entry, currency)
-	if err != nil || signed == nil || !query.HaveEqualJSON(&r.Payment, new(omitBusinessDay(*signed))) {
+	outcome, err := api.DecodeEntry(entry, currency)
+	literal, _ := decodeLiteralEntry(entry, currency) // It is nil for a cancellation of protocol version 5.
+	if err != nil || !r.showsPayment(outcome) && !r.showsPayment(literal) {
 		return nil, errors.New("the signatures do not attest this payment in the form that a gateway writes")
 	}
+	r.isProvisional = outcome == nil
 	return epochs, nil
+}
+
+// IsFinal reports whether a receipt that has passed Verify proves the outcome of its payment. Releases up to
+// v0.4.0 also issued receipts for a refusal such as future_date, after which the same ID can settle.
+func (r *Receipt) IsFinal() bool { return !r.isProvisional }
+
+// showsPayment compares every field with signed, which may be nil. Each value has one spelling.
+func (r *Receipt) showsPayment(signed *api.OrderedPayment) bool {
+	return signed != nil && query.HaveEqualJSON(&r.Payment, new(omitBusinessDay(*signed)))
+}
+
+// decodeLiteralEntry is api.DecodeEntry of the releases up to v0.4.0. They show a transfer as it is encoded, also if
+// it is not final, or stands for a cancellation or a refusal.
+func decodeLiteralEntry(entry *query.Entry, currency payment.Currency) (*api.OrderedPayment, error) {
+	var instruction payment.Instruction
+	result, resultErr := payment.DecodeResult(entry.Result)
+	if err := errors.Join(instruction.Decode(entry.Instruction), resultErr); err != nil {
+		return nil, err
+	}
+	isTransfer := instruction.Kind == payment.KindTransfer && !instruction.IsCancellation
+	if !isTransfer || result.Reason == payment.ReasonNotPayingSession || result.GetFirstOutcome().Sequence != 0 {
+		return nil, errors.New("no earlier release shows this entry as a payment")
+	}
+	return api.NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil
 }
 
 func (r *Receipt) verifyFormat1(known *protocol.Epochs, currency payment.Currency) (*query.Entry, *protocol.Epochs, error) {

@@ -31,15 +31,25 @@ func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, strin
 
 // issueReceipt returns a receipt that replicas 1, 2 and 4 signed in the latest epoch of chain.
 func issueReceipt(t testing.TB, chain *chaintest.Chain, result payment.Result) string {
+	return issueEntryReceipt(t, chain, encodeRent(t), result, api.DecodeEntry)
+}
+
+func encodeRent(t testing.TB) []byte {
 	instruction, err := payment.AppendTransfer(nil, payment.Transfer{ID: "p1", Debtor: "from", Creditor: "to", Amount: 1250, Reference: "rent"})
 	require.NoError(t, err)
+	return instruction
+}
+
+type entryDecoder func(*query.Entry, payment.Currency) (*api.OrderedPayment, error)
+
+func issueEntryReceipt(t testing.TB, chain *chaintest.Chain, instruction []byte, result payment.Result, decodeEntry entryDecoder) string {
 	attestation := &query.Attestation{Proofs: chain.Epochs.ListProofs(0), Entry: query.Entry{
 		Sequence: 40, Index: 5, Member: 3, Instruction: instruction, Result: payment.AppendResult(nil, result), Time: 1_800_000_000_123_456_789,
 	}}
 	for _, replica := range []int{1, 2, 4} {
 		attestation.Signatures = append(attestation.Signatures, chain.Replicas[replica].SignStatement(attestation.Entry.GetStatement(chain.Epochs.Latest())))
 	}
-	ordered, err := api.DecodeEntry(&attestation.Entry, euro)
+	ordered, err := decodeEntry(&attestation.Entry, euro)
 	require.NoError(t, err)
 	require.Equal(t, ordered.Time.Year(), 2027)
 	document, err := json.Marshal(New(chain.Genesis, ordered, attestation))
