@@ -6,3 +6,4 @@
 - **Fix.** The file `restored` holds the key that was current at the upgrade. On real processes the gateway now pays after the kill, and the next rotation still waits for history.
 - **Test.** The case "offline, interrupted" of `TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored`.
 - **Independent check.** A real gateway paid after three kills and a stop during that upgrade, and repeated its payment of version 1. In another run, the next rotation waited for history.
+- **Later.** The exemption for upgrades was X102's last case, and has been removed. Such a gateway now waits with or without a restart, until history is online or its operator accepts the payments.

@@ -19,10 +19,16 @@ The ledger's checkpoint hash cannot exempt members without a store, because a le
 
 **Its cost.** For a member with payments of version 1 that upgrades from 7ebecb2, the first rotation costs a full proof and needs that history, as after a restore. With an earlier rotation, the first start reads that history.
 
-**Still open** until that next rotation, if the only rotation preceded the upgrade and history of version 1 is offline. A forged and a genuine outbox then differ only in payments that nothing online can check,
-so waiting would stop genuine members at their upgrade. The case "forged, offline, rotated before" is expected to fail.
+**The last case, closed after v0.4.0.** If the only rotation preceded the upgrade and history of version 1 was offline, v0.4.0 paid without the comparison.
+A forged and a genuine outbox then differ only in payments that nothing online can check, so a gateway must treat both alike. The wait had been built once and
+removed, because it stopped genuine members at their upgrade. That traded a double payment for time, which is the wrong way round, and only the operator
+knows whether a key leaked. The gateway now waits, and its problem names the block and `gateway.trust_format_1_outbox`.
 
-**Failed attempt.** That wait was built. The forged outbox was then not trusted, but neither were the three genuine ones of the test with offline history and an earlier rotation: their gateways did not pay after the upgrade.
+v0.4.0 may already have signed such an outbox, and published it as a checkpoint. So a restored outbox with that release's signature is compared once, before its
+keys are completed, unless the current key has signed its payments of version 1. That also delays a genuine restore of a v0.4.0 checkpoint, which looks the same.
+
+The first attempt made an ordinary gateway wait too, if it was restarted during the proof after a rotation: an interrupted proof leaves the outbox unsigned,
+as one of 7ebecb2 does. The file `origin-known` now tells the two apart. `TestRotationEndsTheTrustInRestoredPaymentsOfVersion1` caught it.
 
 **Unsigned outboxes.** 7ebecb2 leaves an outbox unsigned if it is stopped during a proof. An unsigned outbox without the file `restored` now gets one too.
 The cost above therefore also follows an interrupted proof of this build, which leaves the same files. The "unsigned" cases of the second test below fail without this, except "genuine, rotated".

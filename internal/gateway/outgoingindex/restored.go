@@ -15,34 +15,31 @@ import (
 	"mirova.example/viewsync/internal/support/durablefile"
 )
 
-// restoreMarkerName is a file that is empty or holds an upgradeKey. Unlike the signature of a manifest, it outlasts a rotation and an interrupted proof.
-const restoreMarkerName = "restored"
+// A marker is a file whose content is ignored. Unlike the signature of a manifest, it outlasts a rotation and an
+// interrupted proof.
+const (
+	restoreMarkerName = "restored"
+	originMarkerName  = "origin-known"
+)
 
-func (o *Outbox) getRestoreMarkerPath() string {
-	return filepath.Join(filepath.Dir(o.path), restoreMarkerName)
-}
+func (o *Outbox) getMarkerPath(name string) string { return filepath.Join(filepath.Dir(o.path), name) }
 
-// WriteRestoreMarker records that the records of version 1 may come from a checkpoint. upgradeKey is nil for a restore,
-// and the current key for an outbox of release 7ebecb2.
-func (o *Outbox) WriteRestoreMarker(upgradeKey ed25519.PublicKey) error {
+func (o *Outbox) writeMarker(name string) error {
 	if err := storage.NewDirectory(filepath.Dir(o.path)).MakeDirectory("."); err != nil {
 		return err
 	}
-	return durablefile.Replace(o.getRestoreMarkerPath(), 0o600, func(writer io.Writer) error {
-		_, err := writer.Write(upgradeKey)
-		return err
-	})
+	return durablefile.Replace(o.getMarkerPath(name), 0o600, func(io.Writer) error { return nil })
 }
 
-// IsUpgradeKey reports whether the marker can be read and holds key.
-func (o *Outbox) IsUpgradeKey(key ed25519.PublicKey) bool {
-	content, err := os.ReadFile(o.getRestoreMarkerPath())
-	return err == nil && key.Equal(ed25519.PublicKey(content))
-}
+// WriteRestoreMarker records that the records of version 1 may come from a checkpoint.
+func (o *Outbox) WriteRestoreMarker() error { return o.writeMarker(restoreMarkerName) }
+
+// WriteOriginMarker records that NeedsVersion1Proof is accurate, even if a proof now leaves the outbox unsigned.
+func (o *Outbox) WriteOriginMarker() error { return o.writeMarker(originMarkerName) }
 
 // NeedsVersion1Proof reports whether the records of version 1 may come from a checkpoint.
 func (o *Outbox) NeedsVersion1Proof() bool {
-	_, err := os.Stat(o.getRestoreMarkerPath())
+	_, err := os.Stat(o.getMarkerPath(restoreMarkerName))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -54,7 +51,9 @@ func (o *Outbox) IsFromRelease7ebecb2(key ed25519.PublicKey) bool {
 // HasUnknownOrigin reports whether the outbox was opened unsigned and has no marker. Release 7ebecb2 left a restored
 // outbox so if it was stopped during the proof.
 func (o *Outbox) HasUnknownOrigin() bool {
-	return o.openedSignature.IsUnsigned() && !o.NeedsVersion1Proof()
+	_, err := os.Stat(o.getMarkerPath(originMarkerName))
+	hasMarker := err == nil || o.NeedsVersion1Proof()
+	return o.openedSignature.IsUnsigned() && !hasMarker
 }
 
 // ClearOpenedSignature makes IsFromRelease7ebecb2 and HasUnknownOrigin report false.
@@ -64,7 +63,7 @@ func (o *Outbox) ClearOpenedSignature() { o.openedSignature = recordstore.Manife
 func (o *Outbox) AcceptsUnprovedVersion1() bool { return o.importsFormat1 }
 
 // RemoveRestoreMarker records that no record of version 1 depends on a checkpoint.
-func (o *Outbox) RemoveRestoreMarker() error { return os.RemoveAll(o.getRestoreMarkerPath()) }
+func (o *Outbox) RemoveRestoreMarker() error { return os.RemoveAll(o.getMarkerPath(restoreMarkerName)) }
 
 // MarkTrustedUntilRotation is recordstore.Store.MarkTrustedUntilRotation.
 func (o *Outbox) MarkTrustedUntilRotation(key ed25519.PrivateKey) {

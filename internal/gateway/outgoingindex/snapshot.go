@@ -36,7 +36,7 @@ func DescribeSnapshot(snapshot *recordstore.Snapshot) (Progress, []*Summary) {
 // Restore replaces the outbox by snapshot, whose hash the ledger must hold. It reads no record or run.
 func (o *Outbox) Restore(ctx context.Context, snapshot *recordstore.Snapshot) error {
 	o.ClearOpenedSignature()
-	if err := o.WriteRestoreMarker(nil); err != nil {
+	if err := o.WriteRestoreMarker(); err != nil {
 		return err
 	}
 	_ = o.store.Load().Close() // Its latest commits are no longer needed.

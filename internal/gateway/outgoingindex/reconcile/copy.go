@@ -14,6 +14,8 @@ import (
 // signatureOptions keep the signatures of this package apart from those of requests.
 var signatureOptions = &ed25519.Options{Context: "viewsync outbox, version 1"}
 
+var errUpgrading = errors.New("release v0.4.0 has written the outbox, so it reads all records once")
+
 func (r *Reconciler) signStatement(statement []byte) ([]byte, error) {
 	return r.GetKey().Sign(nil, statement, signatureOptions)
 }
@@ -51,11 +53,8 @@ func (r *Reconciler) verifyUnsignedOutbox(ctx context.Context, state *State) err
 	}
 	r.Logger.Info("gateway is verifying an outbox that its key has not signed", "bytes", r.Outbox.GetStatistics().RecordSize)
 	r.ReportDelay(errors.New("its key has not signed the outbox, so it reads all records once"))
-	// A restore by that release left no marker, and Verify may replace its signature.
-	if state.hasVersion1History() && (r.isFromRelease7ebecb2() || r.Outbox.HasUnknownOrigin()) {
-		if err := r.Outbox.WriteRestoreMarker(r.GetKey().Public().(ed25519.PublicKey)); err != nil {
-			return err
-		}
+	if err := r.recordOrigin(state); err != nil {
+		return err
 	}
 	digest, err := r.Outbox.Verify(ctx)
 	if err != nil {
@@ -75,6 +74,40 @@ func (r *Reconciler) verifyUnsignedOutbox(ctx context.Context, state *State) err
 	return err
 }
 
+// recordOrigin keeps what the manifest's signature says about the payments of version 1, since Verify replaces it.
+func (r *Reconciler) recordOrigin(state *State) error {
+	switch {
+	case !state.hasVersion1History():
+		return nil
+	case r.isFromRelease7ebecb2() || r.Outbox.HasUnknownOrigin():
+		// A restore by that release left no marker.
+		return r.Outbox.WriteRestoreMarker()
+	}
+	return r.Outbox.WriteOriginMarker()
+}
+
+// upgradeOutbox completes an outbox that release v0.4.0 has signed, or that comes from its checkpoint. That release
+// signed restored payments of version 1 without a proof if their history was offline, so they are verified first.
+func (r *Reconciler) upgradeOutbox(ctx context.Context, state *State) error {
+	if !r.Outbox.LacksSubjectKeys() {
+		return nil
+	}
+	r.Logger.Info("gateway is upgrading an outbox of release v0.4.0", "bytes", r.Outbox.GetStatistics().RecordSize)
+	r.ReportDelay(errUpgrading)
+	if state.hasVersion1History() && r.Outbox.NeedsVersion1Proof() {
+		digest, err := r.Outbox.CheckRecords(ctx)
+		if err != nil {
+			return err
+		}
+		// The signature of v0.4.0 already ends the trust at the next rotation.
+		if _, err := r.verifyRestoredVersion1(ctx, state, digest); err != nil {
+			return err
+		}
+		r.ReportDelay(errUpgrading)
+	}
+	return r.Outbox.AddSubjectKeys(ctx)
+}
+
 func (r *Reconciler) isFromRelease7ebecb2() bool {
 	return slices.ContainsFunc(r.Reader.GetEpochs().Latest().ClientKeys, func(key protocol.ClientKey) bool {
 		return key.Member == r.Identity.Member && r.Outbox.IsFromRelease7ebecb2(key.PublicKey[:])
@@ -82,20 +115,16 @@ func (r *Reconciler) isFromRelease7ebecb2() bool {
 }
 
 // verifyRestoredVersion1 keeps a leaked key from proving a checkpoint after its rotation. It returns the current key if
-// the payments of version 1 are trusted only until its rotation. An upgrade does not wait for history, which the next rotation does.
+// the payments of version 1 are trusted only until its rotation.
 func (r *Reconciler) verifyRestoredVersion1(ctx context.Context, state *State, digest protocol.Hash) (restoreKey ed25519.PrivateKey, _ error) {
 	if state.hasVersion1History() && r.Outbox.NeedsVersion1Proof() {
 		key := r.GetKey()
 		if ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), r.formatVersion1Statement(digest), r.Outbox.GetProgress().Version1Signature, signatureOptions) == nil {
 			return key, nil
 		}
-		isAccepted, isUpgrade := r.Outbox.AcceptsUnprovedVersion1(), r.Outbox.IsUpgradeKey(key.Public().(ed25519.PublicKey))
-		switch err := r.compareVersion1Payments(ctx, state, !isAccepted && !isUpgrade); {
-		case err != nil && !errors.Is(err, errVersion1Offline):
+		err := r.compareVersion1Payments(ctx, state, !r.Outbox.AcceptsUnprovedVersion1())
+		if err != nil && !errors.Is(err, errVersion1Offline) {
 			return nil, err
-		case err != nil && !isAccepted:
-			r.Logger.Warn("gateway cannot compare its payments of protocol version 1 with history; if an earlier gateway key leaked, bring that history online and rotate the keys again")
-			return key, nil
 		}
 	}
 	return nil, r.Outbox.RemoveRestoreMarker()

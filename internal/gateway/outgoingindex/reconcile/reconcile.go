@@ -70,7 +70,7 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 	if err := r.Outbox.DropPartitionsBefore(state.Payer.Cutoff); err != nil {
 		return err
 	}
-	if err := r.addSubjectKeys(ctx); err != nil {
+	if err := r.upgradeOutbox(ctx, state); err != nil {
 		return err
 	}
 	if err := r.readVersion1Payments(ctx, state); err != nil {
@@ -89,16 +89,6 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 	}
 	// The block of the read may hold later payments. The commit also shows that the outbox is writable.
 	return commitUpTo(r.Outbox, nil, min(protocol.Sequence(state.Payer.LastSequence), state.Sequence-1))
-}
-
-// addSubjectKeys completes an index that an earlier release has written.
-func (r *Reconciler) addSubjectKeys(ctx context.Context) error {
-	if !r.Outbox.LacksSubjectKeys() {
-		return nil
-	}
-	r.Logger.Info("gateway is adding keys to an outbox of an earlier release", "bytes", r.Outbox.GetStatistics().RecordSize)
-	r.ReportDelay(errors.New("an earlier release has indexed the outbox, so it reads all records once"))
-	return r.Outbox.AddSubjectKeys(ctx)
 }
 
 // readMissingPayments commits nothing before the proof, so a lying replica cannot damage the outbox.

@@ -18,7 +18,6 @@ import (
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/storage/recordstore/recordstoretest"
 	"mirova.example/viewsync/internal/testing/fixture"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -133,26 +132,33 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 	state := &State{Sequence: 2, keys: map[protocol.KeyID]payment.Result{0: {Version1Sequence: 1}}}
 	for name, test := range map[string]struct {
 		// Key 0 has signed the payments of version 1, and key manifestKey the manifest. Key upgradeKey is current at the upgrade.
-		manifestKey, upgradeKey                  int
-		isForged, isOffline, keepsTrust          bool
-		isInterrupted, isUnsigned                bool
+		manifestKey, upgradeKey         int
+		isForged, isOffline, keepsTrust bool
+		isInterrupted, isUnsigned       bool
+		// isFromRelease4 means that release v0.4.0 has trusted the outbox since, and published it as a checkpoint.
+		isFromRelease4, trustsFormat1            bool
 		expectedAtUpgrade, expectedAfterRotation error
 	}{
 		"forged":                          {isForged: true, expectedAfterRotation: outgoingindex.ErrUnusable},
 		"forged, rotated before":          {isForged: true, manifestKey: 1, upgradeKey: 1, expectedAtUpgrade: outgoingindex.ErrUnusable},
 		"forged, rotated while stopped":   {isForged: true, upgradeKey: 1, expectedAtUpgrade: outgoingindex.ErrUnusable},
-		"forged, offline, rotated before": {isForged: true, isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"forged, offline, rotated before": {isForged: true, isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAtUpgrade: context.DeadlineExceeded},
 		"genuine":                         {},
 		"genuine, rotated before":         {manifestKey: 1, upgradeKey: 1, keepsTrust: true},
 		"offline":                         {isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
-		"offline, rotated before":         {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
-		"offline, rotated while stopped":  {isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, rotated before":         {isOffline: true, manifestKey: 1, upgradeKey: 1, expectedAtUpgrade: context.DeadlineExceeded},
+		"offline, rotated while stopped":  {isOffline: true, upgradeKey: 1, expectedAtUpgrade: context.DeadlineExceeded},
 		"unsigned, forged":                {isUnsigned: true, isForged: true, expectedAfterRotation: outgoingindex.ErrUnusable},
 		"unsigned, forged, rotated":       {isUnsigned: true, isForged: true, upgradeKey: 1, expectedAtUpgrade: outgoingindex.ErrUnusable},
 		"unsigned, genuine":               {isUnsigned: true},
 		"unsigned, genuine, rotated":      {isUnsigned: true, upgradeKey: 1, keepsTrust: true},
-		"unsigned, offline, rotated":      {isUnsigned: true, isOffline: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
-		"offline, interrupted":            {isOffline: true, isInterrupted: true, upgradeKey: 1, expectedAfterRotation: context.DeadlineExceeded},
+		"unsigned, offline, rotated":      {isUnsigned: true, isOffline: true, upgradeKey: 1, expectedAtUpgrade: context.DeadlineExceeded},
+		"offline, accepted":               {isOffline: true, trustsFormat1: true, upgradeKey: 1, keepsTrust: true},
+		"v0.4.0, forged":                  {isFromRelease4: true, isForged: true, upgradeKey: 1, expectedAtUpgrade: outgoingindex.ErrUnusable},
+		"v0.4.0, forged, offline":         {isFromRelease4: true, isForged: true, isOffline: true, upgradeKey: 1, expectedAtUpgrade: context.DeadlineExceeded},
+		"v0.4.0, genuine":                 {isFromRelease4: true, upgradeKey: 1},
+		"v0.4.0, offline, never rotated":  {isFromRelease4: true, isOffline: true, expectedAfterRotation: context.DeadlineExceeded},
+		"offline, interrupted":            {isOffline: true, isInterrupted: true, upgradeKey: 1, expectedAtUpgrade: context.DeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -181,7 +187,7 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				}
 				openOutbox := func() {
 					var err error
-					r.Outbox, err = outgoingindex.Open(t.Context(), r.Directory, outgoingindex.Identity{}, 100, r.Logger, outgoingindex.WithKey(r.GetKey))
+					r.Outbox, err = outgoingindex.Open(t.Context(), r.Directory, outgoingindex.Identity{}, 100, r.Logger, outgoingindex.WithKey(r.GetKey), outgoingindex.WithFormat1Import(test.trustsFormat1))
 					require.NoError(t, err)
 				}
 				openOutbox()
@@ -191,6 +197,11 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				digest, err := r.Outbox.CheckRecords(t.Context())
 				signature, signErr := r.signStatement(r.formatVersion1Statement(digest))
 				require.NoError(t, errors.Join(err, signErr, r.Outbox.Commit(nil, outgoingindex.Progress{Version1Signature: signature}), r.Outbox.Close()))
+				openOutbox()
+				snapshot, err := r.Outbox.TakeSnapshot()
+				require.NoError(t, err)
+				snapshot.Release()
+				require.NoError(t, r.Outbox.Close())
 				for range test.upgradeKey {
 					rotateKey()
 				}
@@ -201,6 +212,10 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 				recordstoretest.SignAsRelease7ebecb2(t, filepath.Join(r.Directory, "index"), "outbox", manifestKey)
 				openOutbox()
 				defer func() { _ = r.Outbox.Close() }()
+				if test.isFromRelease4 {
+					snapshot.HasAddedKeys = false
+					require.NoError(t, r.Outbox.Restore(t.Context(), snapshot))
+				}
 				reconcileWithin := func(timeout time.Duration) error {
 					ctx, cancel := context.WithTimeout(t.Context(), timeout)
 					defer cancel()
@@ -212,13 +227,11 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 					openOutbox()
 				}
 				if require.ErrorIs(t, reconcileWithin(time.Minute), test.expectedAtUpgrade); test.expectedAtUpgrade != nil {
+					_, err := r.Outbox.Get("first")
+					require.Equal(t, r.Outbox.IsTrusted() && err == nil, false)
 					return
 				}
-				if test.isForged && test.isOffline {
-					knownbug.ExpectFailure(t, "X102", func(t testing.TB) { require.Equal(t, r.Outbox.IsTrusted(), false) })
-				} else {
-					require.Equal(t, r.Outbox.IsTrusted(), true)
-				}
+				require.Equal(t, r.Outbox.IsTrusted(), true)
 				rotateKey()
 				require.Equal(t, r.Outbox.IsTrusted(), test.keepsTrust)
 				require.ErrorIs(t, reconcileWithin(time.Minute), test.expectedAfterRotation)

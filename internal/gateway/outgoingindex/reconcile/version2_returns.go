@@ -61,6 +61,10 @@ func hashPaymentID(paymentID []byte) [16]byte {
 	return [16]byte(digest[:])
 }
 
+func hashCleanPaymentID(paymentID string) [16]byte {
+	return hashPaymentID([]byte(payment.CleanPaymentID(paymentID)))
+}
+
 // findVersion2Blocks bounds the blocks of versions 2 and 3 up to block end, since a gateway of version 2 may sign under
 // either. From version 4 the ledger keeps its returns for ever. There is none unless after is less than last.
 func findVersion2Blocks(epochs *protocol.Epochs, end protocol.Sequence) (after, last protocol.Sequence) {
@@ -104,11 +108,11 @@ func (v *Version2Returns) describeDelay() error {
 		"returns of protocol version 2: %w", v.delay)
 }
 
-// HasID reports whether a return that has been read has paymentID.
+// HasID reports whether a return that has been read has paymentID, in any spelling.
 func (v *Version2Returns) HasID(paymentID string) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.idHashes[hashPaymentID([]byte(paymentID))]
+	return v.idHashes[hashPaymentID([]byte(paymentID))] || v.idHashes[hashCleanPaymentID(paymentID)]
 }
 
 func (v *Version2Returns) updateState(update func()) {
@@ -185,7 +189,10 @@ func (v *Version2Returns) readKey(ctx context.Context, key protocol.KeyID, after
 			}
 			for index := range page.Entries {
 				if result, isPayment := decodePayment(&page.Entries[index], &instruction); isPayment && result.Partition != 0 && instruction.IsVersion2Return() {
-					v.updateState(func() { v.idHashes[hashPaymentID(instruction.ID)] = true })
+					v.updateState(func() {
+						v.idHashes[hashPaymentID(instruction.ID)] = true
+						v.idHashes[hashCleanPaymentID(string(instruction.ID))] = true
+					})
 				}
 			}
 			last = page.Next
