@@ -61,7 +61,7 @@ func (r *PaymentReader) ReadEntries(ctx context.Context, first, last protocol.Se
 	}
 	extracts, err := extractBlocks(r.Index.member, blocks)
 	if err == nil {
-		selected, err = r.storeAndSelect(extracts)
+		selected, err = r.storeAndSelect(ctx, extracts)
 	}
 	return selected.entries, selected.next, err
 }
@@ -80,7 +80,7 @@ func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequ
 			err = consume(selected)
 		case err == nil:
 			err = history.Run(ctx, first, selected.next-1, func(extracts []extract) error {
-				selected, err := r.storeAndSelect(extracts)
+				selected, err := r.storeAndSelect(ctx, extracts)
 				if err != nil {
 					return err
 				}
@@ -96,8 +96,8 @@ func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequ
 }
 
 // storeAndSelect adds extracts, which are from verified history, to the index, and returns their selected entries.
-func (r *PaymentReader) storeAndSelect(extracts []extract) (selected page, err error) {
-	r.Index.storeExtracts(extracts)
+func (r *PaymentReader) storeAndSelect(ctx context.Context, extracts []extract) (selected page, err error) {
+	r.Index.accessFiles(ctx, func() { r.Index.storeExtracts(extracts) }) // Neither goroutine modifies extracts.
 	for _, current := range r.partitions {
 		var entries []query.Entry
 		for index := 0; index < len(extracts) && err == nil; index++ {
@@ -133,9 +133,15 @@ func (r *PaymentReader) readIndex(ctx context.Context, first, last protocol.Sequ
 // loadFrame makes current hold the entries of block sequence. If it cannot, it returns the last block of the gap.
 func (r *PaymentReader) loadFrame(ctx context.Context, current *partitionReader, sequence protocol.Sequence) (gapLast protocol.Sequence, err error) {
 	found := current.segment
-	if current.segment = nil; found == nil || found.first > sequence || found.getLastBlock() < sequence {
+	current.segment = nil
+	if found == nil || found.first > sequence || found.getLastBlock() < sequence {
+		files := partition{r.Index, current.number}
 		// What a read error hides is read from history.
-		if found, _ = (partition{r.Index, current.number}).findSegment(sequence); found.getLastBlock() < sequence {
+		isComplete := r.Index.accessFiles(ctx, func() { found, _ = files.findSegment(sequence) })
+		if !isComplete {
+			return sequence + stalledGapBlocks, context.Cause(ctx)
+		}
+		if found.getLastBlock() < sequence {
 			return found.limit, nil
 		}
 		if last := found.getLastFrame(); last.chainAfter != r.confirmedChain {
@@ -143,21 +149,33 @@ func (r *PaymentReader) loadFrame(ctx context.Context, current *partitionReader,
 				return 0, err
 			}
 			if last.chainAfter != r.confirmedChain { // Its writer's execution has diverged.
-				r.Index.repairSegment(found, 0)
-				return found.limit, nil
+				return r.discardFrames(ctx, found, 0), nil
 			}
 		}
 	}
 	frameIndex := found.findFrame(sequence)
-	entries, err := found.readFrame(frameIndex)
-	if err != nil {
-		if errors.Is(err, errDamagedFrame) {
-			r.Index.repairSegment(found, frameIndex)
-		}
+	var entries []query.Entry
+	var readErr error
+	isComplete := r.Index.accessFiles(ctx, func() { entries, readErr = found.readFrame(frameIndex) })
+	switch {
+	case !isComplete:
+		return sequence + stalledGapBlocks, context.Cause(ctx)
+	case errors.Is(readErr, errDamagedFrame):
+		return r.discardFrames(ctx, found, frameIndex), nil
+	case readErr != nil:
 		return found.limit, nil
 	}
-	current.segment, current.blocks, current.entries = found, blockRange{sequence, min(found.frames[frameIndex].last, found.limit)}, entries
+	current.segment = found
+	current.blocks = blockRange{sequence, min(found.frames[frameIndex].last, found.limit)}
+	current.entries = entries
 	return 0, nil
+}
+
+// discardFrames removes the frames of damaged from frameIndex on, and returns the last block of the resulting gap.
+func (r *PaymentReader) discardFrames(ctx context.Context, damaged *segment, frameIndex int) protocol.Sequence {
+	gapLast := damaged.limit
+	r.Index.accessFiles(ctx, func() { r.Index.repairSegment(damaged, frameIndex) })
+	return gapLast
 }
 
 // takeEntries removes the entries up to block last, and returns those from block first on.

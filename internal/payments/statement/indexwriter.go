@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,6 +30,8 @@ const (
 
 // indexWriter is the state of one writer of an Index.
 type indexWriter struct {
+	// stalledCount is the number of running accesses that have exceeded stallTimeout.
+	stalledCount atomic.Int32
 	// sizeLimit is that of each partition in bytes, or 0 for none.
 	sizeLimit int64
 	// logPath exists if the directory has a replica.
