@@ -38,9 +38,9 @@ func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
 	cluster.nameAgent("2")
 	require.Equal(t, sendFunding(successor, "new", http.StatusOK).Status, "settled")
 	cluster.requireTotalPaid(1000)
-	// The first two IDs each have the successor's refusal and the first outcome. A repeat is no event.
+	// Neither the successor's refusals nor its repeats are events.
 	ids, _ := successor.readStream("")
-	require.Equal(t, ids, "blockedblockedopenopennew")
+	require.Equal(t, ids, "blockedopennew")
 }
 
 func TestResentFundingGetsTheFirstOutcomeDespiteAnOwnPaymentWithItsID(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
-	"mirova.example/viewsync/payment"
 )
 
 func TestUETRThatVersion1DidNotStoreIsRefused(t *testing.T) {
@@ -17,13 +16,18 @@ func TestUETRThatVersion1DidNotStoreIsRefused(t *testing.T) {
 	knownbug.ExpectFailure(t, "W20", func(t testing.TB) { require.Equal(t, outcome.Reason, "duplicate_id") })
 }
 
-func TestExpiredIDIsRefusedWithoutItsDate(t *testing.T) {
+func TestDuplicateWindowHoldsADatedIDThroughItsLastDay(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	gateway, dated := cluster.startPayer(), cluster.newDatedPayment("a", 0)
+	gateway := cluster.startPayer()
+	dated := cluster.newDatedPayment("a", 0)
+	withoutDate := newPayment("a", "1")
 	gateway.requireSettled(dated)
-	cluster.advanceDays(windowDays + 1)
+	cluster.advanceDays(windowDays)
+	gateway.waitUntilReady()
+	gateway.requireOutcomes("duplicate_id", withoutDate)
+	cluster.advanceDays(1)
 	gateway.waitUntilReady()
 	gateway.requireOutcomes("expired_date", dated)
-	outcome := gateway.submitBatch(newPayment("a", "1"))[0]
-	knownbug.ExpectFailure(t, "W20", func(t testing.TB) { require.Equal(t, outcome.Status == payment.StatusSettled, false) })
+	gateway.requireSettled(withoutDate)
+	gateway.requireOutcomes("expired_date", dated)
 }

@@ -17,6 +17,9 @@
 The ledger, the outbox and the incoming index have dropped that return, and keep at most hashes of its block. A return R must be refused in the first history and paid in the second, so only that block can decide.
 Reading the blocks at the upgrade would need them online just the same, and would burden every member that sends no such return.
 
+**The step that avoids it.** Give every return a date or a position. A member that cannot must keep the blocks of versions 2 and 3 in one replica's archive.
+Protocol version 5 cannot help, because its ledger starts from a state that has dropped those IDs.
+
 **Test.** An expected failure in `TestResentReturnOfVersion2NeverPaysBackALaterPayment`.
 
 **Independent check.** The change was only read, with no find.

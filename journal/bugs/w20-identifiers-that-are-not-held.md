@@ -1,6 +1,6 @@
 # W20: identifiers that no record holds (open)
 
-The changelog admitted both cases, and a review of suspected bugs reproduced the first. Neither is fixed.
+The changelog admitted both cases, and a review of suspected bugs reproduced the first. Neither can be fixed. The first stays open, and the second is the definition of the duplicate window.
 
 ## A UETR under 446c0b1
 
@@ -10,6 +10,8 @@ That build sent one identifier, so the UETR reached no block, outbox or log. Two
 later payment is a duplicate in one and new in the other. No rule can answer both correctly. Refusing equal accounts, amount and reference would refuse every standing order
 and still miss a changed amount. The identical resend is recognized by its `TxId`, and a UETR that was the ID by either.
 Answering `unknown` is no way out: any new UETR may be a lost one, so a member that paid under 446c0b1 could never send a UETR again.
+
+Protocol version 5 does not help: a new rule has the same bytes to work with. **The step that avoids it:** resend a payment of v0.1.0 only with its first `TxId`, and look it up by that.
 
 ## A dated ID without its date
 
@@ -25,4 +27,4 @@ No bounded memory can refuse it. There are more sets of expired IDs than states,
 
 A caller that needs a permanent ID omits the date from the start.
 
-`TestUETRThatVersion1DidNotStoreIsRefused` and `TestExpiredIDIsRefusedWithoutItsDate` show both as expected failures.
+`TestUETRThatVersion1DidNotStoreIsRefused` is an expected failure. `TestDuplicateWindowHoldsADatedIDThroughItsLastDay` tests the definition.

@@ -46,6 +46,10 @@ stopped the only agent that the cluster ever had: its undated fundings for good,
 Only history has the identifiers. A search of it by the gateway was designed and not built. Nothing links the blocks that have fundings, or names the former agents,
 so it reads every payment of those versions before the first funding. A cluster that has taken one such block offline could never fund again.
 
+Protocol version 5 changes nothing in this proof: its first state is a function of the same digests. A motion that imports the old identifiers would protect only a cluster
+whose members have extracted them from history, and those members can give the list to the new agent instead. **The step that avoids it:** export the payments of versions 2 and 3 while
+they are online. A new agent looks for an old funding or defunding there, and never resends it.
+
 `TestIdentifierThatVersion2DidNotHoldIsRefusedWithALaterDate` and `TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute` show both, as expected failures.
 
 Only liquidity moves between members' ID spaces: a successor's returns after `reassign-accounts` are bounded by the original's amount.

@@ -11,7 +11,8 @@ import (
 // purpose. Streams, statements, exports and receipts show only those entries: after any other, the same ID can
 // still settle, or has an outcome elsewhere.
 func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (result payment.Result, isPayment bool, err error) {
-	if instruction.Interpret(entry.Instruction) != nil || instruction.Kind != payment.KindTransfer {
+	_ = instruction.Interpret(entry.Instruction) // A malformed instruction has no Kind.
+	if instruction.Kind != payment.KindTransfer {
 		return result, false, nil
 	}
 	if result, err = payment.DecodeOutcome(entry.Instruction, entry.Result); err != nil {

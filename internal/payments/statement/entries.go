@@ -163,7 +163,7 @@ func (r *PaymentReader) loadFrame(ctx context.Context, current *partitionReader,
 	case errors.Is(readErr, errDamagedFrame):
 		return r.discardFrames(ctx, found, frameIndex), nil
 	case readErr != nil:
-		return found.limit, nil
+		return found.limit, nil //nolint:nilerr // What a read error hides is read from history.
 	}
 	current.segment = found
 	current.blocks = blockRange{sequence, min(found.frames[frameIndex].last, found.limit)}
