@@ -13,7 +13,11 @@ The outbox's open runs and the access log had the same fault.
 | A changed file only selects sequences, which the ordinary read path then confirms | Pruning by another process also deletes and modifies segments. Reading the whole index after each of those would take 64 bytes for every stored block |
 | The periodic check is a task of the server, not of the node | It needs no protocol state, and a new task of the node would change every recorded simulator seed |
 
-**Limits.** Bytes that are altered in place in the newest segment, a snapshot or the outbox are damage, which checksums find at the next read. So is an old segment that was
+In one run of four real replicas, a deleted old segment and a deleted index each showed within 0.7 s, peers counted three copies, and the history was complete again within 5 s.
+The added cost of a sync was not measured.
+
+**Limits.** A backfill restores no commit certificate, so after the loss of the whole index `verify` fails until the next block commits.
+Bytes that are altered in place in the newest segment, a snapshot or the outbox are damage, which checksums find at the next read. So is an old segment that was
 truncated while the replica was stopped. Epoch proofs, the prune mark and the catalog are not checked, because a start recovers each.
 
 Tests: `internal/storage/filecheck_test.go`, `internal/storage/recordstore/filecheck_test.go`, `cmd/viewsync/lost_files_test.go` and `TestLogFollowsItsPathAfterAnExternalRotation`.
