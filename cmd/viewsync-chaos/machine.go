@@ -106,6 +106,7 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 	result, err = chaos.Run(ctx, s, chaos.Options{
 		Network: chaos.NetworkMode(f.network), Directory: directory, IdleTime: f.idleTime, RunClients: f.runClientProcess, Progress: os.Stderr,
 		AttachDiskCommand: []string{f.executable, attachDiskName}, Build: describeBuild(cmp.Or(f.binary, f.executable)), ReleaseBinary: f.releaseBinary,
+		InitExecutable: f.binary,
 		GetUpgradedCommand: func(directory string) []string {
 			return slices.Concat([]string{f.executable}, getReplicaArguments(directory, nil, nil, s.Seed), []string{"--next-version"})
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,10 +22,17 @@ var defaultScenarioPaths = []string{
 	"scenarios/split-9-12-10.toml", "scenarios/sync-storm.toml", "scenarios/accounts-30-million.toml",
 }
 
+// partsByFlag lists the flags that only one part reads.
+var partsByFlag = map[string]string{
+	"scenarios": suite.FaultsPart, "outages": "rejoin", "held-ids": "gateway-cost",
+	"round-trips": "links", "loss-percents": "links", "jitter-percents": "links",
+}
+
 type suiteFlags struct {
 	machineFlags
-	options       suite.Options
-	scenarioPaths []string
+	options        suite.Options
+	scenarioPaths  []string
+	baselineBinary string
 }
 
 func newSuiteCommand() *cobra.Command {
@@ -36,11 +44,12 @@ func newSuiteCommand() *cobra.Command {
 prints a table, and writes it with the plots to the output directory. It exits non-zero after a wrong
 answer or a violated promise. Missed targets are only reported.`,
 		Example: `  viewsync-chaos suite --repeat 3
+  viewsync-chaos suite --parts gateways,gateway-peak,gateway-cost --repeat 3 --binary bin/viewsync --baseline-binary bin/viewsync-36bc78e
   viewsync-chaos suite --parts sustained,latency,overload --data-dir /dev/shm
   viewsync-chaos suite --parts standard,failover,rejoin --replicas 4 --accounts 100000 --rate 2000 --network proxy`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			for flag, part := range map[string]string{"scenarios": suite.FaultsPart, "outages": "rejoin"} {
+			for flag, part := range partsByFlag {
 				if command.Flags().Changed(flag) && !flags.options.HasPart(part) {
 					return fmt.Errorf("--%s has no effect unless --parts includes %s", flag, part)
 				}
@@ -63,6 +72,11 @@ answer or a violated promise. Missed targets are only reported.`,
 	set.Float64Var(&options.TimeScale, "time-scale", 1, "factor applied to the duration of every load but outages and scenario files")
 	set.DurationSliceVar(&options.Outages, "outages", []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, time.Minute}, "outage lengths of the rejoin part")
 	set.StringSliceVar(&flags.scenarioPaths, "scenarios", defaultScenarioPaths, "scenario files of the faults part, which keep their own size and load")
+	set.StringVar(&flags.baselineBinary, "baseline-binary", "", "earlier viewsync executable that runs each part alternately with --binary")
+	set.IntVar(&options.HeldIDCount, "held-ids", 0, "payments that the gateway of the gateway-cost part makes before the measurement")
+	set.DurationSliceVar(&options.RoundTrips, "round-trips", []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond}, "round trips of the links part")
+	set.Float64SliceVar(&options.LossPercents, "loss-percents", []float64{0, 1, 3}, "packet losses of the links part")
+	set.Float64SliceVar(&options.JitterPercents, "jitter-percents", []float64{0, 10}, "jitters of the links part, as shares of the round trip")
 	return command
 }
 
@@ -83,13 +97,31 @@ func (f *suiteFlags) completeOptions() error {
 	return nil
 }
 
-func (f *suiteFlags) runSuite(ctx context.Context) error {
-	f.options.RunScenario, f.options.IdleTime, f.options.Progress = f.runScenario, f.idleTime, os.Stderr
-	f.options.Cluster = localcluster.Options{
-		TemporaryParent: f.dataDirectory,
-		Command:         func(_ int, directory string) []string { return f.getReplicaCommand(directory, nil, nil, 0) },
+func (f *machineFlags) newBuild() suite.Build {
+	return suite.Build{
+		Cluster: localcluster.Options{
+			TemporaryParent: f.dataDirectory,
+			InitExecutable:  f.binary,
+			Command:         func(_ int, directory string) []string { return f.getReplicaCommand(directory, nil, nil, 0) },
+		},
+		HasGateways: f.binary != "",
+		RunScenario: f.runScenario,
 	}
-	f.options.HasGateways = f.binary != ""
+}
+
+func (f *suiteFlags) runSuite(ctx context.Context) error {
+	f.options.IdleTime = f.idleTime
+	f.options.Progress = os.Stderr
+	f.options.Build = f.newBuild()
+	if f.baselineBinary != "" {
+		baseline := f.machineFlags
+		baseline.binary = f.baselineBinary
+		baseline.outputDirectory = filepath.Join(f.outputDirectory, "baseline")
+		if err := os.MkdirAll(baseline.outputDirectory, 0o755); err != nil {
+			return err
+		}
+		f.options.Baseline = new(baseline.newBuild())
+	}
 	result := suite.Run(ctx, f.options)
 	fmt.Print(result.FormatTable())
 	if err := result.WriteFiles(f.outputDirectory); err != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/testing/suite"
 )
 
@@ -65,10 +66,32 @@ func TestSuiteWritesItsTableAndPlots(t *testing.T) {
 	}
 }
 
+func TestSuiteComparesGatewaysWithABaseline(t *testing.T) {
+	release := os.Getenv("VIEWSYNC_RELEASE_BINARY")
+	if release == "" {
+		t.Skip("VIEWSYNC_RELEASE_BINARY is not set")
+	}
+	outputDirectory := t.TempDir()
+	output, errorOutput, err := runProgram("suite", "--parts", "gateway-cost", "--network", "proxy", "--binary", release, "--baseline-binary", release,
+		"--accounts", "1000", "--rate", "1000", "--request-size", "10", "--time-scale", "0.02", "--held-ids", "100",
+		"--idle-time", "10ms", "--data-dir", t.TempDir(), "--output-dir", outputDirectory)
+	if err != nil {
+		t.Fatalf("suite failed: %v\n%s%s", err, errorOutput, output)
+	}
+	encoded, err := os.ReadFile(filepath.Join(outputDirectory, "suite.json"))
+	require.NoError(t, err)
+	var result suite.Result
+	require.NoError(t, json.Unmarshal(encoded, &result))
+	for _, probes := range [][]*suite.Probe{result.Probes, result.Baseline.Probes} {
+		first, repeat := probes[len(probes)-3], probes[len(probes)-2]
+		require.Equal(t, [...]int64{first.Saved, first.Repeated, repeat.Saved, repeat.Repeated}, [...]int64{200, 0, 200, 200})
+	}
+}
+
 func TestSuiteFailsIfReplicasCannotRun(t *testing.T) {
 	output, errorOutput, err := runProgram("suite", "--parts", "standard", "--network", "proxy", "--replicas", "4", "--accounts", "1000",
 		"--binary", "false", "--data-dir", t.TempDir(), "--output-dir", t.TempDir())
-	if err == nil || !strings.Contains(string(output), "FAILED standard, run 1: replica") {
+	if err == nil || !strings.Contains(string(output), "FAILED standard, run 1: ") {
 		t.Errorf("error = %v, expected a failed part\n%s%s", err, errorOutput, output)
 	}
 }
@@ -76,6 +99,7 @@ func TestSuiteFailsIfReplicasCannotRun(t *testing.T) {
 func TestSuiteRejectsBadOptions(t *testing.T) {
 	for flag, expected := range map[string]string{
 		"--parts=speed": `part is "speed"`, "--repeat=0": "repeat count is 0", "--time-scale=NaN": "time scale is NaN",
+		"--round-trips=0s": "round trips are [0s]", "--loss-percents=60": "loss_percent is 60", "--held-ids=-1": "held ID count is -1",
 		"--outages=5s,1s": "ascending order", "--replicas=3": "replicas is 3", "--scenarios=absent.toml": "absent.toml",
 	} {
 		if _, errorOutput, err := runProgram("suite", flag); err == nil || !strings.Contains(errorOutput, expected) {

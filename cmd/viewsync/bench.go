@@ -148,9 +148,10 @@ func reportBenchResult(output io.Writer, result *bench.Result, isJSON bool) erro
 	_, err := fmt.Fprintf(output, `Instructions  %d offered, %d saved, %d refused, %d unanswered, %d wrong
 Throughput    %d saved per second over %.1f s
 Latency       p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms
+Busiest firm  p50 %.1f ms, p99 %.1f ms
 Longest gap   %.1f ms
 `, result.Offered, result.Saved, result.Refused, result.Unknown, result.Wrong, result.SavedPerSecond, result.ElapsedSeconds,
-		result.P50Ms, result.P99Ms, result.P999Ms, result.MaxMs, result.LongestGapMs)
+		result.P50Ms, result.P99Ms, result.P999Ms, result.MaxMs, result.BusiestMember.P50Ms, result.BusiestMember.P99Ms, result.LongestGapMs)
 	return errors.Join(err, result.Err())
 }
 

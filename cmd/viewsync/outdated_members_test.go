@@ -52,6 +52,6 @@ func TestBenchAcceptsTheBlockedAccountsOfARemovedMember(t *testing.T) {
 	require.Equal(t, countWrongAnswers(), 0)
 	requireContains(t, c.decideProposal("remove 3", 4, 0, 1, 2), "The proposal is in force")
 	c.Kill(3)
-	wrongCount := countWrongAnswers()
-	knownbug.ExpectFailure(t, "M935", func(t testing.TB) { require.Equal(t, wrongCount, 0) })
+	require.Equal(t, countWrongAnswers(), 0)
+	requireContains(t, runViewsync(t, "bench", "--dir", c.Directory, "--duration", "1s").stdout, "1000 saved, 0 refused, 0 unanswered, 0 wrong")
 }

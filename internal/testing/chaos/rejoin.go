@@ -14,9 +14,6 @@ import (
 // promisedRejoinTime is the bound of the rejoin promise. Exceeding it fails the run.
 const promisedRejoinTime = 10 * time.Second
 
-// lagTarget is how far a replica may trail after it has rejoined.
-const lagTarget = time.Second
-
 // outageKind names a rejoin time and gives its target.
 type outageKind struct {
 	name   string
@@ -145,7 +142,7 @@ func (m *monitor) getLongestLag() time.Duration {
 func (m *monitor) measureLag() report.Measurement {
 	return report.Measurement{
 		Name: "Lag after a rejoin", Detail: "longest time behind or not voting",
-		Value: m.getLongestLag().Seconds(), Target: lagTarget.Seconds(), Unit: "s",
+		Value: m.getLongestLag().Seconds(), Target: report.LagTarget.Seconds(), Unit: "s",
 	}
 }
 

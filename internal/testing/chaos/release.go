@@ -1,32 +1,25 @@
 package chaos
 
 import (
-	"context"
 	"debug/buildinfo"
 	"fmt"
-	"os/exec"
 	"runtime/debug"
 	"slices"
 	"strings"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/config/setup"
+	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
 // initializeCluster writes the cluster's files. In a scenario with a release, that release's executable does.
-func (r *runner) initializeCluster(ctx context.Context, directory string, options config.InitOptions) (*config.Cluster, error) {
+func (r *runner) initializeCluster(directory string, options config.InitOptions) (*config.Cluster, error) {
 	if r.scenario.Release == "" {
-		return setup.Initialize(directory, options)
+		return localcluster.Initialize(directory, options, r.options.InitExecutable)
 	}
 	if err := checkCommit(r.options.ReleaseBinary, r.scenario.Release); err != nil {
 		return nil, fmt.Errorf(`the scenario requires --release-binary "$(scripts/build-commit %s)": %w`, r.scenario.Release, err)
 	}
-	command := exec.CommandContext(ctx, r.options.ReleaseBinary, "init", "--dir", directory, "--realistic-accounts",
-		fmt.Sprint("--replicas=", options.ReplicaCount), fmt.Sprint("--account-count=", options.AccountCount), fmt.Sprint("--base-port=", options.BasePort))
-	if output, err := command.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("%s: %w: %s", command, err, output)
-	}
-	return config.LoadClusterIn(directory)
+	return localcluster.Initialize(directory, options, r.options.ReleaseBinary)
 }
 
 // checkCommit fails unless executable was built from commit, which may be abbreviated.

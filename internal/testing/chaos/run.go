@@ -52,6 +52,8 @@ type Options struct {
 	GetUpgradedCommand func(directory string) []string
 	// ReleaseBinary is the viewsync executable of the scenario's release, if it has one.
 	ReleaseBinary string
+	// InitExecutable is passed to localcluster.Initialize, unless the scenario has a release.
+	InitExecutable string
 	// AttachDiskCommand is a program and arguments that call slowdisk.Exec with any further arguments.
 	AttachDiskCommand []string
 	// Build identifies the replicas' executable in the result.
@@ -138,7 +140,7 @@ func (r *runner) runCluster(ctx context.Context) error {
 	if err := r.openConditions(ctx); err != nil {
 		return err
 	}
-	if err := r.createCluster(ctx, ports.BasePort); err != nil {
+	if err := r.createCluster(ports.BasePort); err != nil {
 		return err
 	}
 	defer r.terminations.Wait()

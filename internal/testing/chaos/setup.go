@@ -39,12 +39,12 @@ func (r *runner) openNetwork(ctx context.Context) (ports *localcluster.PortReser
 }
 
 // createCluster writes a cluster with default settings whose peer connections use the network.
-func (r *runner) createCluster(ctx context.Context, basePort int) error {
+func (r *runner) createCluster(basePort int) error {
 	s, directory := r.scenario, filepath.Join(r.options.Directory, clusterDirectoryName)
 	options := config.NewInitOptions(s.ReplicaCount)
 	options.AccountCount, options.BasePort = uint64(s.AccountCount), basePort
 	ledgerconfig.SelectRealisticAccounts(&options.ClusterOptions)
-	clusterConfig, err := r.initializeCluster(ctx, directory, options)
+	clusterConfig, err := r.initializeCluster(directory, options)
 	if err != nil {
 		return err
 	}

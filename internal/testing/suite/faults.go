@@ -36,7 +36,7 @@ func (o *Options) getSettleDuration() scenario.Duration {
 
 // recordScenario runs s and adds its measurements to the table. A violation is recorded as a failure.
 func (r *runner) recordScenario(ctx context.Context, s *scenario.Scenario) (*report.Result, error) {
-	result, err := r.RunScenario(ctx, s)
+	result, err := r.build.RunScenario(ctx, s)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Name, err)
 	}
@@ -156,8 +156,12 @@ func (r *runner) measureRejoinCurve(ctx context.Context) error {
 	return nil
 }
 
-func (r *runner) measureFaults(ctx context.Context) (err error) {
-	for _, s := range r.Scenarios {
+func (r *runner) measureFaults(ctx context.Context) error {
+	return r.recordScenarios(ctx, r.Scenarios)
+}
+
+func (r *runner) recordScenarios(ctx context.Context, scenarios []*scenario.Scenario) (err error) {
+	for _, s := range scenarios {
 		if ctx.Err() == nil {
 			_, scenarioErr := r.recordScenario(ctx, s)
 			err = errors.Join(err, scenarioErr)

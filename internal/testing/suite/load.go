@@ -49,14 +49,6 @@ func (r *runner) measureSingleRequests(ctx context.Context) error {
 	return r.runLatencyProbe(ctx, "A signature per instruction", ProbeLoad{Rate: r.Rate, RequestSize: 1}, nil, singleP99TargetMs)
 }
 
-func (r *runner) measureGatewayCalls(ctx context.Context) error {
-	if !r.HasGateways {
-		fmt.Fprintln(r.Progress, "skipped: only the replicas of --binary run gateways")
-		return nil
-	}
-	return r.runLatencyProbe(ctx, "Single HTTP payments", ProbeLoad{Rate: r.Rate, RequestSize: 1, UsesGateways: true}, nil, singleP99TargetMs)
-}
-
 func (r *runner) runLatencyProbe(ctx context.Context, name string, load ProbeLoad, p50Target *Target, p99BoundMs float64) error {
 	probe, err := r.runProbe(ctx, load, standardDuration)
 	if err != nil {
@@ -64,6 +56,7 @@ func (r *runner) runLatencyProbe(ctx context.Context, name string, load ProbeLoa
 	}
 	r.result.addValue(name+": p50", probe.P50Ms, "ms", p50Target)
 	r.result.addValue(name+": p99", probe.P99Ms, "ms", requireAtMost(p99BoundMs))
+	r.result.addValue(name+": p99 of the busiest firm", probe.BusiestMember.P99Ms, "ms", requireAtMost(p99BoundMs))
 	r.result.addValue(name+": CPU of all replicas", probe.ReplicaCores, "cores", nil)
 	if savedCount := float64(probe.Saved); savedCount > 0 {
 		r.result.addValue(name+": sent by the busiest replica", slices.Max(probe.SentBytes)/savedCount, "bytes/instruction", nil)
@@ -80,22 +73,22 @@ func (r *runner) addHealth(name string, probe *Probe) {
 }
 
 func (r *runner) measurePeak(ctx context.Context) error {
-	_, err := r.runPeakProbe(ctx, "Peak", r.RequestSize, peakDuration, peakTarget)
+	_, err := r.runPeakProbe(ctx, "Peak", ProbeLoad{RequestSize: r.RequestSize}, peakDuration, peakTarget)
 	return err
 }
 
 func (r *runner) measureSustainedPeak(ctx context.Context) (err error) {
-	r.sustainedPeak, err = r.runPeakProbe(ctx, "Sustained peak", r.RequestSize, sustainedDuration, peakTarget)
+	r.sustainedPeak, err = r.runPeakProbe(ctx, "Sustained peak", ProbeLoad{RequestSize: r.RequestSize}, sustainedDuration, peakTarget)
 	return err
 }
 
 func (r *runner) measureSignaturePeak(ctx context.Context) error {
-	_, err := r.runPeakProbe(ctx, "Peak with a signature per instruction", 1, signatureDuration, signaturePeakTarget)
+	_, err := r.runPeakProbe(ctx, "Peak with a signature per instruction", ProbeLoad{RequestSize: 1}, signatureDuration, signaturePeakTarget)
 	return err
 }
 
-func (r *runner) runPeakProbe(ctx context.Context, name string, requestSize int, duration time.Duration, target float64) (int, error) {
-	probe, err := r.runProbe(ctx, ProbeLoad{RequestSize: requestSize}, duration)
+func (r *runner) runPeakProbe(ctx context.Context, name string, load ProbeLoad, duration time.Duration, target float64) (int, error) {
+	probe, err := r.runProbe(ctx, load, duration)
 	if err != nil {
 		return 0, err
 	}
@@ -104,6 +97,7 @@ func (r *runner) runPeakProbe(ctx context.Context, name string, requestSize int,
 	}
 	name = fmt.Sprint(name, " over ", r.scaleDuration(duration))
 	r.result.addValue(name, float64(probe.SavedPerSecond), "instructions/s", requireAtLeast(target))
+	r.result.addValue(name+": longest lag of a replica", probe.LongestLagSeconds, "s", requireAtMost(report.LagTarget.Seconds()))
 	r.addHealth(name, probe)
 	return int(probe.SavedPerSecond), nil
 }

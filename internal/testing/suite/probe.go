@@ -25,6 +25,11 @@ type ProbeLoad struct {
 	RequestSize int `json:"request_size"`
 	// UsesGateways sends each request as an HTTP call to its member's own gateway.
 	UsesGateways bool `json:"uses_gateways"`
+	// IsUniform replaces the Zipf distribution over members and accounts.
+	IsUniform bool `json:"uniform"`
+	// IdleMembers and IDSeed are those of bench.Options.
+	IdleMembers []int  `json:"idle_members"`
+	IDSeed      uint64 `json:"id_seed"`
 }
 
 // Probe is one load on a new cluster without faults.
@@ -37,6 +42,10 @@ type Probe struct {
 	BlockCount       uint64  `json:"blocks"`
 	ReplicaCores     float64 `json:"replica_cores"`
 	GeneratorCores   float64 `json:"generator_cores"`
+	// CPUSeconds holds the CPU time of each replica, with its gateway.
+	CPUSeconds []float64 `json:"cpu_seconds"`
+	// LongestLagSeconds is the highest localcluster.RejoinTracker.GetLag of any replica.
+	LongestLagSeconds float64 `json:"longest_lag_seconds"`
 	// WrittenMB is what all replicas passed to the block layer. It is 0 on tmpfs.
 	WrittenMB float64 `json:"written_mb"`
 	// SentBytes holds the size of the messages that each replica sent to its peers, without TLS and TCP.
@@ -51,6 +60,7 @@ type Probe struct {
 // usage is the resource usage of a set of processes.
 type usage struct {
 	cpuSeconds, writtenMB, meanMemoryMB, peakMemoryMB float64
+	cpuSecondsByProcess                               []float64
 }
 
 func readUsage(processIDs ...int) (total usage, err error) {
@@ -66,6 +76,7 @@ func readUsage(processIDs ...int) (total usage, err error) {
 			return usage{}, err
 		}
 		total.cpuSeconds += times.CPUTime()
+		total.cpuSecondsByProcess = append(total.cpuSecondsByProcess, times.CPUTime())
 		total.writtenMB += float64(transfers.WriteBytes) / localcluster.BytesPerMB
 		total.meanMemoryMB += residentMB / float64(len(processIDs))
 		total.peakMemoryMB = max(total.peakMemoryMB, peakMB)
@@ -75,31 +86,51 @@ func readUsage(processIDs ...int) (total usage, err error) {
 
 // runProbe starts a cluster, offers load for the scaled duration, and removes it.
 func (r *runner) runProbe(ctx context.Context, load ProbeLoad, duration time.Duration) (probe *Probe, err error) {
-	initOptions := config.NewInitOptions(r.ReplicaCount)
+	err = r.runOnNewCluster(ctx, r.ReplicaCount, func(ctx context.Context, cluster *localcluster.Cluster) (err error) {
+		probe, err = r.probeCluster(ctx, cluster, load, r.scaleDuration(duration))
+		return err
+	})
+	return probe, err
+}
+
+// runOnNewCluster calls measure once the cluster is active and has been idle for IdleTime.
+func (r *runner) runOnNewCluster(ctx context.Context, replicaCount int, measure func(context.Context, *localcluster.Cluster) error) (err error) {
+	initOptions := config.NewInitOptions(replicaCount)
 	initOptions.AccountCount = uint64(r.AccountCount)
 	ledgerconfig.SelectRealisticAccounts(&initOptions.ClusterOptions)
-	cluster, err := localcluster.CreateTemporary(initOptions, r.Cluster)
+	cluster, err := localcluster.CreateTemporary(initOptions, r.build.Cluster)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Remove()) }()
 	if err := cluster.Start(cluster.ListIDs()...); err != nil {
-		return nil, err
+		return err
 	}
 	startContext, cancel := context.WithTimeout(ctx, localcluster.StartTimeout)
 	defer cancel()
-	initial, err := cluster.WaitForView(startContext, 1)
-	if err != nil {
-		return nil, err
+	if _, err := cluster.WaitForView(startContext, 1); err != nil {
+		return err
 	}
 	if err := wait.Sleep(ctx, r.IdleTime); err != nil {
-		return nil, err
+		return err
 	}
+	return localcluster.RunWithDiskReserve(ctx, cluster.Directory, func(ctx context.Context) error { return measure(ctx, cluster.Cluster) })
+}
 
-	probe = &Probe{ProbeLoad: load}
-	if err := localcluster.RunWithDiskReserve(ctx, cluster.Directory, func(ctx context.Context) error {
-		return probe.offerLoad(ctx, cluster.Cluster, r.scaleDuration(duration))
-	}); err != nil {
+// probeCluster offers load to an active cluster for duration.
+func (r *runner) probeCluster(ctx context.Context, cluster *localcluster.Cluster, load ProbeLoad, duration time.Duration) (*Probe, error) {
+	initial := cluster.GetSamples(ctx, []int{0})[0]
+	if initial.Err != nil {
+		return nil, initial.Err
+	}
+	probe := &Probe{ProbeLoad: load}
+	loadContext, endLoad := context.WithCancel(ctx)
+	longestLag := make(chan time.Duration)
+	go func() { longestLag <- measureLongestLag(loadContext, cluster) }()
+	err := probe.offerLoad(ctx, cluster, duration)
+	endLoad()
+	probe.LongestLagSeconds = (<-longestLag).Seconds()
+	if err != nil {
 		return nil, errors.Join(cluster.CheckProcesses(), err)
 	}
 	for _, sample := range cluster.GetSamples(ctx, cluster.ListIDs()) {
@@ -114,6 +145,22 @@ func (r *runner) runProbe(ctx context.Context, load ProbeLoad, duration time.Dur
 	return probe, probe.Err()
 }
 
+// measureLongestLag polls the replicas until ctx ends.
+func measureLongestLag(ctx context.Context, cluster *localcluster.Cluster) (longestLag time.Duration) {
+	const pollInterval = 250 * time.Millisecond
+	var tracker localcluster.RejoinTracker
+	for wait.Sleep(ctx, pollInterval) == nil {
+		samples := cluster.GetSamples(ctx, cluster.ListIDs())
+		tracker.Observe(samples)
+		for index := range samples {
+			if samples[index].Err == nil {
+				longestLag = max(longestLag, tracker.GetLag(&samples[index]))
+			}
+		}
+	}
+	return longestLag
+}
+
 // offerLoad runs the load generator in this process and measures the resources that the load takes.
 func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration) error {
 	var processIDs []int
@@ -121,7 +168,13 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 		processIDs = append(processIDs, cluster.GetPID(id))
 	}
 	options := bench.NewOptions(cluster.Directory)
-	options.RequestSize, options.UsesGateways = p.RequestSize, p.UsesGateways
+	options.RequestSize = p.RequestSize
+	options.UsesGateways = p.UsesGateways
+	options.IdleMembers = p.IdleMembers
+	options.IDSeed = p.IDSeed
+	if p.IsUniform {
+		options.Skew = 0
+	}
 	var liveSavedCount atomic.Int64
 	options.OnRecord = func(record *history.Record) {
 		if record.Outcome == history.Saved {
@@ -156,6 +209,9 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	replicasAfter, replicasErr := readUsage(processIDs...)
 	generatorAfter, generatorErr := readUsage(os.Getpid())
 	p.ReplicaCores = (replicasAfter.cpuSeconds - replicasBefore.cpuSeconds) / p.ElapsedSeconds
+	for index, seconds := range replicasAfter.cpuSecondsByProcess {
+		p.CPUSeconds = append(p.CPUSeconds, seconds-replicasBefore.cpuSecondsByProcess[index])
+	}
 	p.GeneratorCores = (generatorAfter.cpuSeconds - generatorBefore.cpuSeconds) / p.ElapsedSeconds
 	p.WrittenMB, p.PeakMemoryMB = replicasAfter.writtenMB-replicasBefore.writtenMB, replicasAfter.peakMemoryMB
 	p.SentBytes, err = readSentBytes(ctx, cluster)

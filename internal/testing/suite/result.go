@@ -24,6 +24,8 @@ type Result struct {
 	Probes []*Probe `json:"probes"`
 	// Failures are wrong answers, violated promises and measurements that could not be made.
 	Failures []string `json:"failures"`
+	// Baseline holds the same measurements of Options.Baseline.
+	Baseline *Result `json:"baseline,omitempty"`
 }
 
 // Row is one measure, with one value per run.
@@ -45,11 +47,20 @@ func requireAtMost(bound float64) *Target  { return &Target{Bound: bound} }
 func requireAtLeast(bound float64) *Target { return &Target{Bound: bound, IsMinimum: true} }
 
 func (r *Result) addValue(name string, value float64, unit string, target *Target) {
+	row := r.findRow(name)
+	if row == nil {
+		row = &Row{Name: name, Unit: unit, Target: target}
+		r.Rows = append(r.Rows, row)
+	}
+	row.Values = append(row.Values, value)
+}
+
+func (r *Result) findRow(name string) *Row {
 	index := slices.IndexFunc(r.Rows, func(row *Row) bool { return row.Name == name })
 	if index < 0 {
-		index, r.Rows = len(r.Rows), append(r.Rows, &Row{Name: name, Unit: unit, Target: target})
+		return nil
 	}
-	r.Rows[index].Values = append(r.Rows[index].Values, value)
+	return r.Rows[index]
 }
 
 // addPlot adds the lines of plot to those of earlier runs.
@@ -76,20 +87,55 @@ func (r *Row) describeTarget() (target, outcome string) {
 	return relation + report.FormatNumber(r.Target.Bound), outcome
 }
 
+func (r *Row) formatValues() string {
+	values := make([]string, len(r.Values))
+	for index, value := range r.Values {
+		values[index] = report.FormatNumber(value)
+	}
+	return strings.Join(values, "; ")
+}
+
+func (r *Row) getMedian() float64 {
+	sorted := slices.Sorted(slices.Values(r.Values))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
+
+// compareRow returns the baseline's values of row, and the ratio of the median of row to theirs.
+func (r *Result) compareRow(row *Row) (values, ratio string) {
+	baseline := r.Baseline.findRow(row.Name)
+	if baseline == nil {
+		return "", ""
+	}
+	if baseline.getMedian() == 0 {
+		return baseline.formatValues(), ""
+	}
+	return baseline.formatValues(), fmt.Sprintf("%.2f", row.getMedian()/baseline.getMedian())
+}
+
 // FormatTable returns the rows and the failures as Markdown.
 func (r *Result) FormatTable() string {
+	columns := []string{"Measure", "Runs", "Unit", "Target", "Worst run"}
+	if r.Baseline != nil {
+		columns = append(columns, "Baseline runs", "Ratio of medians")
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s.\n\n| Measure | Runs | Unit | Target | Worst run |\n|---|---|---|---|---|\n", r.Setup)
+	fmt.Fprintf(&text, "%s.\n\n| %s |\n%s|\n", r.Setup, strings.Join(columns, " | "), strings.Repeat("|---", len(columns)))
 	for _, row := range r.Rows {
-		values := make([]string, len(row.Values))
-		for index, value := range row.Values {
-			values[index] = report.FormatNumber(value)
-		}
 		target, outcome := row.describeTarget()
-		fmt.Fprintf(&text, "| %s | %s | %s | %s | %s |\n", escapeMarkdown(row.Name), strings.Join(values, "; "), row.Unit, target, outcome)
+		cells := []string{escapeMarkdown(row.Name), row.formatValues(), row.Unit, target, outcome}
+		if r.Baseline != nil {
+			values, ratio := r.compareRow(row)
+			cells = append(cells, values, ratio)
+		}
+		fmt.Fprintf(&text, "| %s |\n", strings.Join(cells, " | "))
 	}
 	for _, failure := range r.Failures {
 		fmt.Fprintf(&text, "\nFAILED %s\n", escapeMarkdown(failure))
+	}
+	if r.Baseline != nil {
+		for _, failure := range r.Baseline.Failures {
+			fmt.Fprintf(&text, "\nThe baseline failed %s\n", escapeMarkdown(failure))
+		}
 	}
 	return text.String()
 }

@@ -59,3 +59,17 @@ func TestMemoryGrowthIgnoresTheInitialRise(t *testing.T) {
 		}
 	}
 }
+
+func TestTableComparesMediansWithTheBaseline(t *testing.T) {
+	result := Result{Baseline: &Result{Failures: []string{"peak"}}}
+	for _, values := range [][2]float64{{10, 50}, {90, 40}, {20, 30}} {
+		result.addValue("p99", values[0], "ms", nil)
+		result.Baseline.addValue("p99", values[1], "ms", nil)
+	}
+	result.addValue("peak", 7, "/s", nil)
+	for _, expected := range []string{"| p99 | 10; 90; 20 | ms |  |  | 50; 40; 30 | 0.50 |", "| peak | 7 | /s |  |  |  |  |", "The baseline failed peak"} {
+		if actual := result.FormatTable(); !strings.Contains(actual, expected) {
+			t.Errorf("the table lacks %q:\n%s", expected, actual)
+		}
+	}
+}

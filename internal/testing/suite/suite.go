@@ -36,14 +36,28 @@ type Options struct {
 	// Scenarios are run by the faults part.
 	Scenarios []*scenario.Scenario
 
+	// HeldIDCount is the number of payments that the gateway-cost part makes before it measures.
+	HeldIDCount int
+	// The links part runs every combination of these values. JitterPercents are shares of the round trip.
+	RoundTrips     []time.Duration
+	LossPercents   []float64
+	JitterPercents []float64
+
+	Build Build
+	// Baseline, unless nil, is an earlier build that runs each part before Build does.
+	Baseline *Build
+	// Progress receives one line per measurement.
+	Progress io.Writer
+}
+
+// Build runs one version of the product.
+type Build struct {
 	// Cluster runs the replicas of the measurements without faults.
 	Cluster localcluster.Options
 	// HasGateways says that each of those replicas runs its member's gateway.
 	HasGateways bool
 	// RunScenario runs the measurements with faults.
 	RunScenario func(context.Context, *scenario.Scenario) (*report.Result, error)
-	// Progress receives one line per measurement.
-	Progress io.Writer
 }
 
 type part struct {
@@ -57,7 +71,9 @@ const FaultsPart = "faults"
 var parts = []part{
 	{"standard", (*runner).measureStandardLoad},
 	{"single", (*runner).measureSingleRequests},
-	{"gateways", (*runner).measureGatewayCalls},
+	{"gateways", requireGateways((*runner).measureGatewayLatency)},
+	{"gateway-peak", requireGateways((*runner).measureGatewayPeak)},
+	{"gateway-cost", requireGateways((*runner).measureGatewayCost)},
 	{"peak", (*runner).measurePeak},
 	{"sustained", (*runner).measureSustainedPeak},
 	{"signatures", (*runner).measureSignaturePeak},
@@ -66,6 +82,7 @@ var parts = []part{
 	{"slow-disks", (*runner).measureOverloadOnSlowDisks},
 	{"failover", (*runner).measureFailover},
 	{"rejoin", (*runner).measureRejoinCurve},
+	{"links", (*runner).measureLinks},
 	{FaultsPart, (*runner).measureFaults},
 }
 
@@ -96,10 +113,21 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("rate is %d and peak rate is %d, expected at least 1 and at least 0", o.Rate, o.PeakRate)
 	case !(o.TimeScale > 0 && o.TimeScale <= maxTimeScale):
 		return fmt.Errorf("time scale is %g, expected more than 0 and at most %d", o.TimeScale, maxTimeScale)
+	case o.HeldIDCount < 0:
+		return fmt.Errorf("held ID count is %d, expected at least 0", o.HeldIDCount)
+	case len(o.RoundTrips) == 0 || slices.Min(o.RoundTrips) <= 0:
+		return fmt.Errorf("round trips are %v, expected positive durations", o.RoundTrips)
+	case len(o.JitterPercents) == 0 || !(slices.Min(o.JitterPercents) >= 0 && slices.Max(o.JitterPercents) <= 100):
+		return fmt.Errorf("jitter percentages are %v, expected 0 to 100", o.JitterPercents)
 	case len(o.Outages) == 0 || o.Outages[0] <= 0 || !slices.IsSorted(o.Outages):
 		return fmt.Errorf("outages are %v, expected positive durations in ascending order", o.Outages)
 	}
-	return o.newScenario("", o.Rate, scenario.Step{Action: scenario.Wait}).Validate(nil)
+	for _, s := range o.listLinkScenarios() {
+		if err := s.Validate(nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (o *Options) scaleDuration(duration time.Duration) time.Duration {
@@ -108,6 +136,7 @@ func (o *Options) scaleDuration(duration time.Duration) time.Duration {
 
 type runner struct {
 	Options
+	build  Build
 	result Result
 	// sustainedPeak is that of the current repetition, or 0 before it is measured.
 	sustainedPeak int
@@ -116,20 +145,37 @@ type runner struct {
 // Run measures the parts of validated options. A part that fails is recorded in the result, and the
 // others still run. If ctx ends, the result holds what was measured until then.
 func Run(ctx context.Context, options Options) *Result {
-	r := &runner{Options: options}
-	r.result.Setup = fmt.Sprintf("%d replicas, %d accounts, a standard load of %d instructions/s in requests of %d",
+	candidate := &runner{Options: options, build: options.Build}
+	runners := []*runner{candidate}
+	if options.Baseline != nil {
+		baseline := &runner{Options: options, build: *options.Baseline}
+		runners = []*runner{baseline, candidate}
+		candidate.result.Baseline = &baseline.result
+	}
+	candidate.result.Setup = fmt.Sprintf("%d replicas, %d accounts, a standard load of %d instructions/s in requests of %d",
 		options.ReplicaCount, options.AccountCount, options.Rate, options.RequestSize)
 	for repetition := range options.RepeatCount {
-		r.sustainedPeak = 0
+		for _, r := range runners {
+			r.sustainedPeak = 0
+		}
 		for _, p := range parts {
-			if !options.HasPart(p.name) || ctx.Err() != nil {
-				continue
-			}
-			fmt.Fprintf(options.Progress, "part %s, run %d of %d\n", p.name, repetition+1, options.RepeatCount)
-			if err := p.measure(r, ctx); err != nil {
-				r.result.Failures = append(r.result.Failures, fmt.Sprintf("%s, run %d: %v", p.name, repetition+1, err))
+			for _, r := range runners {
+				if options.HasPart(p.name) && ctx.Err() == nil {
+					r.runPart(ctx, p, repetition+1, r != candidate)
+				}
 			}
 		}
 	}
-	return &r.result
+	return &candidate.result
+}
+
+func (r *runner) runPart(ctx context.Context, p part, runNumber int, isBaseline bool) {
+	name := p.name
+	if isBaseline {
+		name += " of the baseline"
+	}
+	fmt.Fprintf(r.Progress, "part %s, run %d of %d\n", name, runNumber, r.RepeatCount)
+	if err := p.measure(r, ctx); err != nil {
+		r.result.Failures = append(r.result.Failures, fmt.Sprintf("%s, run %d: %v", p.name, runNumber, err))
+	}
 }

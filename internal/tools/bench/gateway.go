@@ -34,6 +34,8 @@ type gatewayCall struct {
 type gatewaySender struct {
 	client   *api.Client
 	currency payment.Currency
+	// businessDay is the payment.Date of new payments: the latest business day that the gateway has reported.
+	businessDay atomic.Uint32
 	// ctx ends when the sender closes.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -64,6 +66,11 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 	if err := api.Retry(ctx, func() error { return s.client.Call(ctx, http.MethodGet, "/readyz", nil, nil) }); err != nil {
 		return nil, fmt.Errorf("gateway of member %d: %w", directory.Self.ID, err)
 	}
+	var day api.CurrentDay
+	if err := api.Retry(ctx, func() error { return s.client.Call(ctx, http.MethodGet, "/v1/business-day", nil, &day) }); err != nil {
+		return nil, fmt.Errorf("business day of member %d: %w", directory.Self.ID, err)
+	}
+	s.businessDay.Store(uint32(day.Date))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -114,22 +121,24 @@ func (s *gatewaySender) runWorker() {
 	gateway := s.client.WithTransport(newSerialTransport)
 	defer gateway.Close()
 	for call := range s.calls {
-		results, err := s.submitInstructions(gateway, call.instructions)
+		response := s.submitInstructions(gateway, call.instructions)
 		s.callCount.Add(-1)
-		call.onAnswer(answer{result: client.Result{Results: results}, err: err})
+		call.onAnswer(response)
 	}
 }
 
-// submitInstructions returns each outcome as the ledger encodes it. A payment that is positioned before
-// its predecessor gets no result, which counts as wrong.
-func (s *gatewaySender) submitInstructions(gateway *api.Client, instructions [][]byte) (results [][]byte, err error) {
+// submitInstructions dates the payments, and returns each outcome as the ledger encodes it. A payment that is
+// positioned before its predecessor gets no result, which counts as wrong.
+func (s *gatewaySender) submitInstructions(gateway *api.Client, instructions [][]byte) answer {
 	payments := make([]api.Payment, len(instructions))
 	for index, data := range instructions {
 		var instruction payment.Instruction
 		if err := instruction.Decode(data); err != nil {
-			return nil, err
+			return answer{err: err}
 		}
-		payments[index] = api.NewPayment(instruction.CopyTransfer(), s.currency)
+		transfer := instruction.CopyTransfer()
+		transfer.Date = payment.Date(s.businessDay.Load())
+		payments[index] = api.NewPayment(transfer, s.currency)
 	}
 	outcomes := make([]api.Outcome, 1)
 	if err := api.Retry(s.ctx, func() (err error) {
@@ -140,14 +149,21 @@ func (s *gatewaySender) submitInstructions(gateway *api.Client, instructions [][
 		}
 		return err
 	}); err != nil {
-		return nil, err
+		return answer{err: err}
 	}
-	results = make([][]byte, len(outcomes))
+	results := make([][]byte, len(outcomes))
+	repeatedCount := 0
 	var previous api.Position
 	for index, outcome := range outcomes {
 		if outcome.Position != nil && previous.Precedes(*outcome.Position) && outcome.ID == payments[index].ID {
 			results[index], previous = outcome.EncodeResult(), *outcome.Position
 		}
+		if outcome.Repeated {
+			repeatedCount++
+		}
+		if day := uint32(outcome.BusinessDay); day > s.businessDay.Load() {
+			s.businessDay.Store(day)
+		}
 	}
-	return results, nil
+	return answer{result: client.Result{Results: results}, repeatedCount: repeatedCount}
 }

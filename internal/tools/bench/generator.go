@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // Generator holds open sessions. Offer, SendRequest, Drain and Finish are called one at a time.
@@ -31,6 +33,8 @@ type Generator struct {
 	clients    []interface{ Close() }
 	recorder   *recorder
 	phaseCount uint64
+	// busiestMember sends the largest share of all shards' load.
+	busiestMember int
 	// isHandedOver marks the first members whose accounts may be blocked or reassigned.
 	isHandedOver []atomic.Bool
 
@@ -67,7 +71,7 @@ func Start(ctx context.Context, options Options) (*Generator, error) {
 		return nil, err
 	}
 	if err = g.openStreams(ctx); err == nil {
-		g.recorder, err = newRecorder(&g.options, cluster.Fingerprint)
+		g.recorder, err = newRecorder(&g.options, cluster.Fingerprint, g.busiestMember)
 	}
 	if err != nil {
 		g.closeClients()
@@ -88,6 +92,25 @@ func (g *Generator) getMemberDirectory(member int) string {
 	return config.GetReplicaPath(g.options.Directory, member)
 }
 
+// loadLatestCommittee returns the latest epoch that any member's directory knows. A removed member's directory
+// may be outdated or deleted.
+func (g *Generator) loadLatestCommittee(cluster *config.Cluster) (*protocol.Committee, error) {
+	latest := cluster.GetEpochs().Latest()
+	for member := range cluster.Replicas {
+		known, err := config.LoadClusterIn(g.getMemberDirectory(member))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		if committee := known.GetEpochs().Latest(); committee.Epoch > latest.Epoch {
+			latest = committee
+		}
+	}
+	return latest, nil
+}
+
 func (g *Generator) planStreams(cluster *config.Cluster) error {
 	rules, err := ledgerconfig.GetRules(cluster)
 	if err != nil {
@@ -105,9 +128,15 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
+	committee, err := g.loadLatestCommittee(cluster)
+	if err != nil {
+		return err
+	}
 	canSend := make([]bool, len(cluster.Replicas))
 	for member := range canSend {
-		canSend[member] = opening.counts[member] > 0 && !slices.Contains(g.options.IdleMembers, member)
+		isActive := committee.IsActive(protocol.MemberID(member))
+		g.isHandedOver[member].Store(!isActive)
+		canSend[member] = isActive && opening.counts[member] > 0 && !slices.Contains(g.options.IdleMembers, member)
 	}
 	if config.IsReplicaDirectory(g.options.Directory) {
 		directory, err := config.LoadDirectory(g.options.Directory)
@@ -130,6 +159,8 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
+	payments.idSeed = g.options.IDSeed
+	g.busiestMember = plans[0].member
 	sessionShares, memberSessionCounts := make([]float64, sessionCount), make([]int, len(shares))
 	for index, plan := range plans {
 		if memberSessionCounts[plan.member]++; memberSessionCounts[plan.member] > execution.MaxSessionsPerKey {

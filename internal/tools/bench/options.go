@@ -33,6 +33,8 @@ type Options struct {
 	// Skew is the Zipf exponent over members and over each member's accounts.
 	Skew float64
 	Seed uint64
+	// IDSeed, unless 0, fixes the payment IDs, so that a later run with equal options resends the same payments.
+	IDSeed uint64
 	// Shard, from 0 to ShardCount-1, selects this process's sessions.
 	Shard      int
 	ShardCount int

@@ -20,16 +20,18 @@ type Progress struct {
 
 // recorder counts and times requests and writes the history.
 type recorder struct {
-	options *Options
-	writer  *history.Writer
+	options       *Options
+	writer        *history.Writer
+	busiestMember uint32
 	// anchor is the only reading of the wall clock. Later times add monotonic time to it.
 	anchor time.Time
 
-	mutex           sync.Mutex
-	counts          Counts
-	latencies       *hdrhistogram.Histogram
-	recentLatencies *hdrhistogram.Histogram
-	pendingCount    int64
+	mutex            sync.Mutex
+	counts           Counts
+	latencies        *hdrhistogram.Histogram
+	recentLatencies  *hdrhistogram.Histogram
+	busiestLatencies *hdrhistogram.Histogram
+	pendingCount     int64
 	// waitStart is the later of the last save and the moment since which requests are pending.
 	waitStart  int64
 	longestGap int64
@@ -38,8 +40,11 @@ type recorder struct {
 	endTime   int64
 }
 
-func newRecorder(options *Options, clusterID [32]byte) (r *recorder, err error) {
-	r = &recorder{options: options, anchor: time.Now(), latencies: newHistogram(), recentLatencies: newHistogram()}
+func newRecorder(options *Options, clusterID [32]byte, busiestMember int) (r *recorder, err error) {
+	r = &recorder{
+		options: options, busiestMember: uint32(busiestMember), anchor: time.Now(),
+		latencies: newHistogram(), recentLatencies: newHistogram(), busiestLatencies: newHistogram(),
+	}
 	if options.HistoryPath != "" {
 		r.writer, err = history.Create(options.HistoryPath, clusterID)
 	}
@@ -75,7 +80,7 @@ func (r *recorder) beginRequest(record *history.Record, dueTime time.Time) {
 	r.counts.Offered += int64(len(record.Instructions))
 }
 
-func (r *recorder) finishRequest(record *history.Record, wrongCount int) {
+func (r *recorder) finishRequest(record *history.Record, wrongCount, repeatedCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record.Done = r.toUnixNano(time.Now())
@@ -86,10 +91,15 @@ func (r *recorder) finishRequest(record *history.Record, wrongCount int) {
 	case history.Saved:
 		r.counts.Saved += count
 		r.counts.Wrong += int64(wrongCount)
+		r.counts.Repeated += int64(repeatedCount)
 		r.waitStart = record.Done
 		r.includeInRun(record.Due, record.Done)
-		recordLatency(r.latencies, time.Duration(record.Done-record.Due), count)
-		recordLatency(r.recentLatencies, time.Duration(record.Done-record.Due), count)
+		latency := time.Duration(record.Done - record.Due)
+		recordLatency(r.latencies, latency, count)
+		recordLatency(r.recentLatencies, latency, count)
+		if record.Member == r.busiestMember {
+			recordLatency(r.busiestLatencies, latency, count)
+		}
 	case history.Refused:
 		r.counts.Refused += count
 	case history.Unknown:
@@ -127,7 +137,8 @@ func (r *recorder) finish() (result *Result, err error) {
 	result = &Result{
 		Counts: r.counts, LongestGapMs: toMilliseconds(r.longestGap / 1000),
 		ElapsedSeconds: time.Duration(r.endTime - r.startTime).Seconds(),
-		latencies:      r.latencies, shards: []int{r.options.Shard}, shardCount: r.options.ShardCount,
+		latencies:      r.latencies, busiestLatencies: r.busiestLatencies,
+		shards: []int{r.options.Shard}, shardCount: r.options.ShardCount,
 	}
 	result.computeSummary()
 	return result, err

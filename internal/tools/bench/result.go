@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +28,17 @@ type Counts struct {
 	Wrong   int64 `json:"wrong"`
 	Refused int64 `json:"refused"`
 	Unknown int64 `json:"unknown"`
+	// Repeated is the part of Saved that a gateway had already saved for an earlier request.
+	Repeated int64 `json:"repeated"`
+}
+
+func (c *Counts) addCounts(other Counts) {
+	c.Offered += other.Offered
+	c.Saved += other.Saved
+	c.Wrong += other.Wrong
+	c.Refused += other.Refused
+	c.Unknown += other.Unknown
+	c.Repeated += other.Repeated
 }
 
 // Latencies are the times from due to saved.
@@ -58,14 +70,17 @@ type Result struct {
 	// SavedPerSecond is Saved over ElapsedSeconds, which lasts until the last save.
 	SavedPerSecond int64 `json:"saved_per_second"`
 	Latencies
+	// BusiestMember covers the instructions of the member that sends the most.
+	BusiestMember Latencies `json:"busiest_member"`
 	// LongestGapMs is the longest time with requests pending and nothing saved, in any one shard.
 	LongestGapMs   float64 `json:"longest_gap_ms"`
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	Retries
 
-	latencies  *hdrhistogram.Histogram
-	shards     []int
-	shardCount int
+	latencies        *hdrhistogram.Histogram
+	busiestLatencies *hdrhistogram.Histogram
+	shards           []int
+	shardCount       int
 }
 
 // Err reports wrong or missing answers. A refusal is an answer.
@@ -78,6 +93,7 @@ func (r *Result) Err() error {
 
 func (r *Result) computeSummary() {
 	r.Latencies = summarizeLatencies(r.latencies)
+	r.BusiestMember = summarizeLatencies(r.busiestLatencies)
 	if r.ElapsedSeconds > 0 {
 		r.SavedPerSecond = int64(math.Round(float64(r.Saved) / r.ElapsedSeconds))
 	}
@@ -105,16 +121,34 @@ type resultFile struct {
 	Shards     []int `json:"shards"`
 	ShardCount int   `json:"shard_count"`
 	// Histogram lists pairs of a latency in microseconds and its number of instructions.
-	Histogram [][2]int64 `json:"histogram"`
+	Histogram        [][2]int64 `json:"histogram"`
+	BusiestHistogram [][2]int64 `json:"busiest_histogram"`
+}
+
+func listBars(histogram *hdrhistogram.Histogram) (bars [][2]int64) {
+	for _, bar := range histogram.Distribution() {
+		if bar.Count > 0 {
+			bars = append(bars, [2]int64{bar.From, bar.Count})
+		}
+	}
+	return bars
+}
+
+func addBars(histogram *hdrhistogram.Histogram, bars [][2]int64) error {
+	for _, bar := range bars {
+		if bar[0] < 0 || bar[0] > maxLatency.Microseconds() || bar[1] < 0 {
+			return errors.New("histogram has a value out of range")
+		}
+		recordLatency(histogram, time.Duration(bar[0])*time.Microsecond, bar[1])
+	}
+	return nil
 }
 
 // WriteFile saves the result with its histogram, for MergeResultFiles.
 func (r *Result) WriteFile(path string) error {
-	file := resultFile{Version: resultFileVersion, Result: *r, Shards: r.shards, ShardCount: r.shardCount}
-	for _, bar := range r.latencies.Distribution() {
-		if bar.Count > 0 {
-			file.Histogram = append(file.Histogram, [2]int64{bar.From, bar.Count})
-		}
+	file := resultFile{
+		Version: resultFileVersion, Result: *r, Shards: r.shards, ShardCount: r.shardCount,
+		Histogram: listBars(r.latencies), BusiestHistogram: listBars(r.busiestLatencies),
 	}
 	data, err := json.Marshal(file)
 	if err != nil {
@@ -125,7 +159,7 @@ func (r *Result) WriteFile(path string) error {
 
 // MergeResultFiles combines the results of all shards of one run.
 func MergeResultFiles(paths []string) (*Result, error) {
-	merged := &Result{latencies: newHistogram()}
+	merged := &Result{latencies: newHistogram(), busiestLatencies: newHistogram()}
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil {
@@ -157,14 +191,11 @@ func (r *Result) addResultFile(data []byte) error {
 			return fmt.Errorf("shard %d is also in an earlier file", shard)
 		}
 	}
-	for _, bar := range file.Histogram {
-		if bar[0] < 0 || bar[0] > maxLatency.Microseconds() || bar[1] < 0 {
-			return errors.New("histogram has a value out of range")
-		}
-		recordLatency(r.latencies, time.Duration(bar[0])*time.Microsecond, bar[1])
+	if err := cmp.Or(addBars(r.latencies, file.Histogram), addBars(r.busiestLatencies, file.BusiestHistogram)); err != nil {
+		return err
 	}
 	r.shards, r.shardCount = append(r.shards, file.Shards...), file.ShardCount
-	r.Counts = Counts{r.Offered + file.Offered, r.Saved + file.Saved, r.Wrong + file.Wrong, r.Refused + file.Refused, r.Unknown + file.Unknown}
+	r.addCounts(file.Counts)
 	r.LongestGapMs, r.ElapsedSeconds = max(r.LongestGapMs, file.LongestGapMs), max(r.ElapsedSeconds, file.ElapsedSeconds)
 	r.add(file.Retries)
 	return nil

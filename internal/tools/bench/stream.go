@@ -16,7 +16,9 @@ import (
 type answer struct {
 	id     client.RequestID
 	result client.Result
-	err    error
+	// repeatedCount is the number of payments that a gateway reported as saved before this request.
+	repeatedCount int
+	err           error
 }
 
 // sender submits the requests of one stream. Unless trySend fails, it calls onAnswer once. Unless
@@ -87,7 +89,7 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 		default:
 			record.Outcome = history.Unknown
 		}
-		r.finishRequest(record, wrongCount)
+		r.finishRequest(record, wrongCount, a.repeatedCount)
 		if onDone != nil {
 			onDone()
 		}

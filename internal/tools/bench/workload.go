@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -58,6 +59,8 @@ type workload struct {
 	// creditorLimits holds the cumulative shares of the members. A member receives as much as it sends,
 	// so balances do not drift.
 	creditorLimits []float64
+	// idSeed is Options.IDSeed.
+	idSeed uint64
 }
 
 func newWorkload(a *accounts, skew float64, plans []sessionPlan) (*workload, error) {
@@ -133,14 +136,17 @@ type paymentSource struct {
 	*workload
 	member int
 	random *rand.Rand
-	// idRandom does not depend on the seed, so that payment IDs differ between runs.
+	// idRandom does not depend on Options.Seed, so that payment IDs differ between runs.
 	idRandom *rand.PCG
 	text     []byte
 }
 
 func (w *workload) newSource(member, sessionIndex int, seed uint64) *paymentSource {
 	return &paymentSource{
-		workload: w, member: member, random: rand.New(rand.NewPCG(seed, uint64(sessionIndex))), idRandom: rand.NewPCG(rand.Uint64(), rand.Uint64()),
+		workload: w,
+		member:   member,
+		random:   rand.New(rand.NewPCG(seed, uint64(sessionIndex))),
+		idRandom: rand.NewPCG(cmp.Or(w.idSeed, rand.Uint64()), uint64(sessionIndex)),
 	}
 }
 

@@ -40,7 +40,7 @@ func TestZipfFollowsThePowerLaw(t *testing.T) {
 }
 
 func FuzzAddResultFile(f *testing.F) {
-	sample := &Result{Counts: Counts{Saved: 3}, latencies: newHistogram(), shards: []int{0}, shardCount: 1}
+	sample := &Result{Counts: Counts{Saved: 3}, latencies: newHistogram(), busiestLatencies: newHistogram(), shards: []int{0}, shardCount: 1}
 	recordLatency(sample.latencies, time.Millisecond, 3)
 	path := filepath.Join(f.TempDir(), "result")
 	require.NoError(f, sample.WriteFile(path))
@@ -48,7 +48,7 @@ func FuzzAddResultFile(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		merged := &Result{latencies: newHistogram()}
+		merged := &Result{latencies: newHistogram(), busiestLatencies: newHistogram()}
 		if merged.addResultFile(data) != nil {
 			return
 		}

@@ -38,6 +38,8 @@ type Options struct {
 	OnExit func(id int, err error)
 	// TemporaryParent is the directory in which CreateTemporary creates a cluster; empty means os.TempDir.
 	TemporaryParent string
+	// InitExecutable is passed to Initialize by CreateTemporary.
+	InitExecutable string
 	// JoinerCount is the number of further firms that CreateTemporary prepares; see PrepareJoiners.
 	JoinerCount int
 	// BasePort is the first port of a cluster from CreateTemporary; 0 reserves free ports.

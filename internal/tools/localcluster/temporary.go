@@ -3,7 +3,9 @@ package localcluster
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/config/setup"
@@ -29,7 +31,7 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 	initOptions.BasePort = ports.BasePort
 	directory, err := os.MkdirTemp(options.TemporaryParent, "viewsync-")
 	if err == nil {
-		_, err = setup.Initialize(directory, initOptions)
+		_, err = Initialize(directory, initOptions, options.InitExecutable)
 	}
 	if err == nil {
 		err = PrepareJoiners(directory, initOptions, options.JoinerCount)
@@ -43,6 +45,20 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	return &TemporaryCluster{Cluster: cluster, ports: ports}, nil
+}
+
+// Initialize writes the files of a cluster. Unless executable is empty, that viewsync program writes them in its own
+// format, with realistic accounts, and only the sizes and the base port of options apply.
+func Initialize(directory string, options config.InitOptions, executable string) (*config.Cluster, error) {
+	if executable == "" {
+		return setup.Initialize(directory, options)
+	}
+	command := exec.Command(executable, "init", "--dir", directory, "--realistic-accounts",
+		fmt.Sprint("--replicas=", options.ReplicaCount), fmt.Sprint("--account-count=", options.AccountCount), fmt.Sprint("--base-port=", options.BasePort))
+	if output, err := command.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%s: %w: %s", command, err, output)
+	}
+	return config.LoadClusterIn(directory)
 }
 
 // Remove kills every replica and deletes the directory.

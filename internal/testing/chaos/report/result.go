@@ -14,6 +14,9 @@ import (
 // MemoryTargetMB bounds the resident memory of a replica.
 const MemoryTargetMB = 500
 
+// LagTarget bounds how far a correct replica trails the cluster, unless it is rejoining.
+const LagTarget = time.Second
+
 // Result is what one run of a scenario showed. Times are seconds since the load started.
 type Result struct {
 	Scenario     string    `json:"scenario"`

@@ -1,0 +1,103 @@
+package suite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"mirova.example/viewsync/internal/tools/localcluster"
+)
+
+// The durations at a time scale of 1.
+const (
+	gatewayPeakDuration = 10 * time.Second
+	gatewayCostDuration = 10 * time.Second
+)
+
+const (
+	singleP50TargetMs = 40
+	gatewayPeakTarget = 500_000
+	// The targets for a gateway's CPU time per payment, in microseconds.
+	batchCostTarget  = 10
+	repeatCostTarget = 15
+	singleCostTarget = 60
+)
+
+// The gateway-cost part uses a cluster of four, in which only costPayer sends, and replica 1 leads.
+const (
+	costReplicaCount = 4
+	costPayer        = 0
+	costFollower     = 3
+	// busiestMemberPercent is the busiest member's share of the standard load.
+	busiestMemberPercent = 29
+)
+
+// requireGateways returns a part that skips measure for a build without gateways.
+func requireGateways(measure func(*runner, context.Context) error) func(*runner, context.Context) error {
+	return func(r *runner, ctx context.Context) error {
+		if !r.build.HasGateways {
+			fmt.Fprintln(r.Progress, "skipped: only the replicas of --binary run gateways")
+			return nil
+		}
+		return measure(r, ctx)
+	}
+}
+
+func (r *runner) measureGatewayLatency(ctx context.Context) error {
+	batches := ProbeLoad{Rate: r.Rate, RequestSize: r.RequestSize, UsesGateways: true}
+	single := ProbeLoad{Rate: r.Rate, RequestSize: 1, UsesGateways: true}
+	return errors.Join(
+		r.runLatencyProbe(ctx, "HTTP batches", batches, requireAtMost(p50TargetMs), p99TargetMs),
+		r.runLatencyProbe(ctx, "Single HTTP payments", single, requireAtMost(singleP50TargetMs), singleP99TargetMs))
+}
+
+func (r *runner) measureGatewayPeak(ctx context.Context) error {
+	uniform := ProbeLoad{RequestSize: r.RequestSize, UsesGateways: true, IsUniform: true}
+	skewed := ProbeLoad{RequestSize: r.RequestSize, UsesGateways: true}
+	_, uniformErr := r.runPeakProbe(ctx, "HTTP peak with equal senders", uniform, gatewayPeakDuration, gatewayPeakTarget)
+	_, skewedErr := r.runPeakProbe(ctx, "HTTP peak with one busy firm", skewed, gatewayPeakDuration, gatewayPeakTarget)
+	return errors.Join(uniformErr, skewedErr)
+}
+
+// measureGatewayCost measures the CPU time that a gateway spends on one payment sent and about one received:
+// the time of its replica's process, less that of a follower whose gateway is idle.
+func (r *runner) measureGatewayCost(ctx context.Context) error {
+	newLoad := func(rate, requestSize int) ProbeLoad {
+		return ProbeLoad{Rate: rate, RequestSize: requestSize, UsesGateways: true, IdleMembers: []int{1, 2, 3}}
+	}
+	batches := newLoad(r.Rate, r.RequestSize)
+	batches.IDSeed = rand.Uint64() | 1
+	return r.runOnNewCluster(ctx, costReplicaCount, func(ctx context.Context, cluster *localcluster.Cluster) error {
+		const fillRequestSize = 1000
+		for heldCount := int64(0); heldCount < int64(r.HeldIDCount); {
+			probe, err := r.probeCluster(ctx, cluster, newLoad(0, fillRequestSize), r.scaleDuration(gatewayCostDuration))
+			if err != nil {
+				return err
+			}
+			heldCount += probe.Saved
+		}
+		for _, row := range []struct {
+			name     string
+			load     ProbeLoad
+			isRepeat bool
+			target   float64
+		}{
+			{"a payment in a batch", batches, false, batchCostTarget},
+			{"a repeated payment in a batch", batches, true, repeatCostTarget},
+			{"a single payment", newLoad(getShare(r.Rate, busiestMemberPercent), 1), false, singleCostTarget},
+		} {
+			probe, err := r.probeCluster(ctx, cluster, row.load, r.scaleDuration(gatewayCostDuration))
+			if err != nil {
+				return err
+			}
+			if probe.Saved == 0 || row.isRepeat && probe.Repeated != probe.Saved {
+				return fmt.Errorf("cannot measure %s: %d payments were saved, of which %d were repeated", row.name, probe.Saved, probe.Repeated)
+			}
+			gatewaySeconds := probe.CPUSeconds[costPayer] - probe.CPUSeconds[costFollower]
+			r.result.addValue("Gateway CPU time of "+row.name, 1e6*gatewaySeconds/float64(probe.Saved), "µs", requireAtMost(row.target))
+		}
+		return nil
+	})
+}
