@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -212,6 +213,11 @@ func TestBenchDrivesGateways(t *testing.T) {
 	require.NoError(t, err)
 	payments := parseRows(t, requireSuccess(t, "export", "payments", "--dir", config.GetReplicaPath(cluster.Directory, 0)), paymentHeader)
 	require.Equal(t, int64(len(payments)), offeredCount)
+	dateColumn := slices.Index(strings.Split(paymentHeader, ","), "date")
+	for _, row := range payments {
+		_, err := time.Parse(time.DateOnly, row[dateColumn])
+		require.NoError(t, err)
+	}
 	member, err := strconv.Atoi(payments[0][2])
 	require.NoError(t, err)
 	require.NoError(t, openGatewayClient(t, cluster, member).Call(t.Context(), http.MethodGet, api.GetPaymentPath(payments[0][3]), nil, nil))
