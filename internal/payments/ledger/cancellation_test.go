@@ -68,6 +68,14 @@ func TestVersion5RecordsNeedVersion5AndThePayingSession(t *testing.T) {
 	s.requireReason(encodeCancellation(plainPayment, 5), payment.ReasonCancelled)
 }
 
+// A payment that names a higher member is its own version 4 cancellation, which is safe only while no such member exists.
+func TestVersion4CancellationCoversEveryPossibleMember(t *testing.T) {
+	transfer := encodePayment(payment.Transfer{CreditorMember: maxMemberCount - 1, HasCreditorMember: true})
+	var instruction payment.Instruction
+	require.NoError(t, instruction.Interpret(encodeCancellation(transfer, 4)))
+	require.Equal(t, instruction.IsCancellation, true)
+}
+
 func TestCancellationOfAFundingHoldsAcrossAgents(t *testing.T) {
 	h := newHarness(t, Rules{DuplicateWindowDays: 1}).beginVersion2().beginVersion5()
 	predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
