@@ -76,7 +76,10 @@ func TestOwnRowsOfAnExportRepeatAndNoOtherOutputPays(t *testing.T) {
 	// This ID is not used up, so its row would pay tomorrow.
 	_, err = member.Pay(ctx, payment.Transfer{ID: "future", Debtor: debtor, Creditor: creditor, Amount: 1, Date: day.Date + 2})
 	require.NoError(t, err)
-	requireFailure(t, "line 2: checksum is empty", c.getArguments(0, "submit "+writeTemporaryFile(t, lines[0]+strings.TrimPrefix(getOutput("export payments"), export)))...)
+	require.Equal(t, getOutput("export payments"), export)
+	// Release v0.4.0 exported such a row without a checksum.
+	rowWithoutChecksum := lines[2][:strings.LastIndex(lines[2], ",")] + ",\n"
+	requireFailure(t, "line 2: checksum is empty", c.getArguments(0, "submit "+writeTemporaryFile(t, lines[0]+rowWithoutChecksum))...)
 }
 
 func TestSubmitStaysUnderTheBodyLimitOfAProxy(t *testing.T) {
