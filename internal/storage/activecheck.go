@@ -22,11 +22,19 @@ func (w *segmentWriter) checkPath(fileSystem FileSystem) error {
 	// A copy of a backup over the file changes neither its identity nor its size.
 	var actual [headerSize]byte
 	_, err = w.file.ReadAt(actual[:], int64(w.checkedHeader.offset))
-	if err == nil && !bytes.Equal(actual[:], w.checkedHeader.content[:]) {
+	if err == nil && w.checkedHeader.isOverwrittenBy(actual[:]) {
 		return fmt.Errorf("%w: the record at offset %d of %s has been overwritten", ErrFileLost, w.checkedHeader.offset, w.name)
 	}
 	w.checkedHeader = w.lastHeader
 	return nil
+}
+
+// isOverwrittenBy reports whether actual has neither the fields nor the checksum of the header. A header that keeps
+// one of them is only damaged, and recovery finds the records around it.
+func (h *writtenHeader) isOverwrittenBy(actual []byte) bool {
+	hasFields := bytes.Equal(actual[:headerChecksumOffset], h.content[:headerChecksumOffset])
+	hasChecksum := bytes.Equal(actual[headerChecksumOffset:], h.content[headerChecksumOffset:])
+	return !hasFields && !hasChecksum
 }
 
 // checkActiveFiles follows every sync of the log, so that no vote rests on a file that a start would not find.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/faultfs"
+	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -110,6 +112,27 @@ func TestNoVoteIsSyncedAfterABackupHasOverwrittenTheSegment(t *testing.T) {
 	require.NoError(t, os.WriteFile(segmentPath, backup, 0o600))
 	store.SetRegister(1, []byte("vote"))
 	require.ErrorIs(t, store.Sync(), storage.ErrFileLost)
+}
+
+func TestDamagedBitInTheActiveSegmentStopsNoSync(t *testing.T) {
+	disk := memoryfs.New()
+	store, _, err := storage.Open(disk, testIdentity, storage.Options{SegmentSize: 1 << 20})
+	require.NoError(t, err)
+	defer store.Close()
+	segment, err := disk.OpenWriter("log/0000000001.log")
+	require.NoError(t, err)
+	defer segment.Close()
+	content := make([]byte, 64<<10)
+	// The distances cover each byte of the records of one sync.
+	for distance := 1; distance <= 80; distance++ {
+		store.SetRegister(1, []byte("vote"))
+		require.NoError(t, store.Sync())
+		_, err := segment.ReadAt(content, 0)
+		require.NoError(t, err)
+		offset := len(bytes.TrimRight(content, "\x00")) - distance
+		_, err = segment.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+		require.NoError(t, err)
+	}
 }
 
 func TestStoreWritesNothingToAReplacedDirectory(t *testing.T) {

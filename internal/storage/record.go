@@ -25,6 +25,8 @@ const (
 	recordMarker   = 0xA5
 	headerSize     = 27
 	recordOverhead = headerSize + 1
+
+	headerChecksumOffset = 22
 )
 
 type recordKind uint8
@@ -95,13 +97,13 @@ func (b rawBytes) Code(c *protocol.Codec) { c.Fixed(b) }
 
 func computeHeaderChecksum(data []byte, salt, segment, offset uint32) uint32 {
 	const oddMultiplier = 0x9E3779B1
-	return computeChecksum(salt^segment*oddMultiplier^offset, data[:22])
+	return computeChecksum(salt^segment*oddMultiplier^offset, data[:headerChecksumOffset])
 }
 
 // sealRecord binds the record at the start of data to its position, and returns it.
 func sealRecord(data []byte, salt, segment, offset, syncedOffset uint32) record {
 	binary.BigEndian.PutUint32(data[18:], syncedOffset)
-	binary.BigEndian.PutUint32(data[22:], computeHeaderChecksum(data, salt, segment, offset))
+	binary.BigEndian.PutUint32(data[headerChecksumOffset:], computeHeaderChecksum(data, salt, segment, offset))
 	sealed := decodeHeaderFields(data, segment, offset)
 	sealed.payload = data[headerSize : sealed.size-1]
 	return sealed
@@ -119,7 +121,7 @@ func decodeHeaderFields(data []byte, segment, offset uint32) record {
 func hasValidHeader(data []byte, salt, segment, offset uint32) bool {
 	return len(data) >= headerSize && data[0] == recordMarker && data[headerSize-1] == recordMarker &&
 		binary.BigEndian.Uint32(data[10:]) <= maxSegmentSize &&
-		binary.BigEndian.Uint32(data[22:]) == computeHeaderChecksum(data, salt, segment, offset)
+		binary.BigEndian.Uint32(data[headerChecksumOffset:]) == computeHeaderChecksum(data, salt, segment, offset)
 }
 
 type validity uint8
