@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
@@ -67,7 +67,7 @@ func (g *gatewayProcess) start() {
 }
 
 type gatewayStatus struct {
-	submitter.Status
+	election.Status
 	Problems []health.Problem `json:"problems"`
 }
 
@@ -146,7 +146,7 @@ func TestPaymentsSettleOnceWhileGatewaysFail(t *testing.T) {
 		var payer *gatewayProcess
 		require.WaitUntil(t, testTimeout, "a gateway is paying", func() bool {
 			for _, payer = range gateways {
-				if payer.getStatus().Role == submitter.RolePaying {
+				if payer.getStatus().Role == election.RolePaying {
 					return true
 				}
 			}
@@ -207,12 +207,12 @@ func TestGatewayWithAnUnwritableOutboxPaysThroughAnother(t *testing.T) {
 	load.waitForProgress()
 	require.WaitUntil(t, testTimeout, "the other gateway is a standby", func() bool {
 		role := other.getStatus().Role
-		if role == submitter.RolePaying { // One late probe makes a standby take over.
+		if role == election.RolePaying { // One late probe makes a standby take over.
 			other.kill()
 			load.waitForProgress()
 			other.start()
 		}
-		return role == submitter.RoleStandby
+		return role == election.RoleStandby
 	})
 	failing.limitFileSize(0)
 	failing.waitForWriteFailure()

@@ -9,9 +9,9 @@ import (
 	"strconv"
 
 	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -24,9 +24,9 @@ var openFailures = map[payment.Reason]string{
 }
 
 // openAccount also reads the balance, which tells a retry from a conflict with another member.
-func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *server) openAccount(ctx context.Context, x *exchange) error {
 	var body api.AccountRequest
-	if err := readBody(writer, request, maxBodySize, &body); err != nil {
+	if err := decodeBody(x.body, &body); err != nil {
 		return err
 	}
 	open, openError := payment.AppendOpenAccount(nil, body.Account)
@@ -34,7 +34,11 @@ func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, re
 	if err := cmp.Or(openError, readError); err != nil {
 		return newInvalidError(err)
 	}
-	outcomes, err := s.executeInstructions(ctx, [][]byte{open, read})
+	term, err := s.waitForTerm(ctx, x)
+	if err != nil {
+		return err
+	}
+	outcomes, err := term.Submit(ctx, dispatch.NewRows(open, read), &x.attempt)
 	if err != nil {
 		return err
 	}
@@ -44,85 +48,75 @@ func (s *server) openAccount(ctx context.Context, writer http.ResponseWriter, re
 	case err != nil:
 		return err
 	case opened.Reason == payment.ReasonNone:
-		writeBody(writer, http.StatusCreated, s.describeAccount(ctx, body.Account, balance, outcomes[1].Record))
+		writeBody(x.writer, http.StatusCreated, s.describeAccount(x, body.Account, balance, outcomes[1].Record))
 	case balance.AccountStatus == payment.AccountClosed:
 		return newError(http.StatusConflict, payment.ReasonAccountClosed.String(), "the ID belongs to a closed account")
 	case balance.Reason == payment.ReasonNone:
-		writeBody(writer, http.StatusOK, s.describeAccount(ctx, body.Account, balance, outcomes[1].Record))
+		writeBody(x.writer, http.StatusOK, s.describeAccount(x, body.Account, balance, outcomes[1].Record))
 	default:
 		return newError(http.StatusConflict, opened.Reason.String(), openFailures[opened.Reason])
 	}
 	return nil
 }
 
-func (s *server) getAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	accountID := getPathValue(request, "account")
-	record, err := s.readBalance(ctx, accountID)
+// getAccount orders a read, which therefore follows every payment that was saved before the request.
+func (s *server) getAccount(ctx context.Context, x *exchange) error {
+	accountID := getPathValue(x.request, "account")
+	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
+		return err
+	}
+	record, err := s.readBalance(ctx, x, accountID)
 	if err != nil {
 		return err
 	}
-	account, err := s.decodeAccount(ctx, accountID, record)
+	account, err := s.decodeAccount(x, accountID, record)
 	if err == nil {
-		writeBody(writer, http.StatusOK, account)
+		writeBody(x.writer, http.StatusOK, account)
 	}
 	return err
 }
 
-func (s *server) setAccountStatus(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *server) setAccountStatus(ctx context.Context, x *exchange) error {
 	var body api.AccountStatusRequest
-	if err := readBody(writer, request, maxBodySize, &body); err != nil {
+	if err := decodeBody(x.body, &body); err != nil {
 		return err
 	}
-	accountID := getPathValue(request, "account")
+	accountID := getPathValue(x.request, "account")
 	status, statusError := payment.ParseAccountStatus(body.Status)
-	instruction, accountError := payment.AppendSetStatus(nil, accountID, status)
-	sequence, hasSequence, sequenceError := parseStatusSequence(request)
-	if err := cmp.Or(statusError, accountError, sequenceError); err != nil {
+	sequence, hasSequence, sequenceError := parseStatusSequence(x.request)
+	if err := cmp.Or(statusError, sequenceError); err != nil {
 		return newInvalidError(err)
 	}
-	read, _ := payment.AppendReadBalance(nil, accountID) // accountID is valid.
-	reads, err := s.submitter.Submit(ctx, [][]byte{read, payment.AppendReadVersion(nil)})
+	read, err := s.readBalance(ctx, x, accountID)
 	if err != nil {
 		return err
 	}
-	switch current := uint64(reads[0].Record.Sequence); {
+	account, err := s.decodeAccount(x, accountID, read)
+	switch current := uint64(read.Sequence); {
+	case err != nil:
+		return err
 	case !hasSequence:
 		sequence = current
 	case sequence > current:
 		return newInvalidError(fmt.Errorf("header %s is %d, expected at most %d", api.StatusSequenceHeader, sequence, current))
 	case sequence == 0:
-		account, err := s.decodeAccount(ctx, accountID, reads[0].Record)
-		if err == nil {
-			account.StatusSequence = current
-			writeBody(writer, http.StatusAccepted, account)
-		}
-		return err
+		account.StatusSequence = current
+		writeBody(x.writer, http.StatusAccepted, account)
+		return nil
 	}
-	record := reads[0].Record
-	isRepeat, err := s.hasUnsequencedAttempt(ctx, instruction, protocol.Sequence(sequence), api.Position{Sequence: record.Sequence, Index: record.Index})
+	instruction, _ := payment.AppendSequencedStatus(nil, accountID, status, sequence) // accountID and status are valid.
+	outcome, err := x.route.Term.ChangeStatus(ctx, instruction, &x.attempt)
 	if err != nil {
 		return err
 	}
-	if version, err := payment.DecodeResult(reads[1].Record.Result); err != nil {
-		return err
-	} else if version.Reason == payment.ReasonNone {
-		instruction, _ = payment.AppendSequencedStatus(nil, accountID, status, sequence) // accountID and status are valid.
-	}
-	if !isRepeat {
-		outcomes, err := s.executeInstructions(ctx, [][]byte{instruction})
-		if err != nil {
-			return err
-		}
-		record = outcomes[0].Record
-	}
-	account, err := s.decodeAccount(ctx, accountID, record)
+	account, err = s.decodeAccount(x, accountID, outcome.Record)
 	switch {
 	case err != nil:
 		return err
 	case account.Status != body.Status:
 		return newError(http.StatusConflict, api.CodeStatusSuperseded, fmt.Sprintf("a change that began no earlier has executed, and the status is %s", account.Status))
 	}
-	writeBody(writer, http.StatusOK, account)
+	writeBody(x.writer, http.StatusOK, account)
 	return nil
 }
 
@@ -135,7 +129,7 @@ func parseStatusSequence(request *http.Request) (sequence uint64, isPresent bool
 }
 
 // decodeAccount returns the answer for the result of an instruction that read or changed an account.
-func (s *server) decodeAccount(ctx context.Context, accountID string, record *outgoingindex.Record) (*api.Account, error) {
+func (s *server) decodeAccount(x *exchange, accountID string, record *outgoingindex.Record) (*api.Account, error) {
 	result, err := payment.DecodeResult(record.Result)
 	switch {
 	case err != nil:
@@ -144,26 +138,26 @@ func (s *server) decodeAccount(ctx context.Context, accountID string, record *ou
 		return nil, newError(http.StatusConflict, result.Reason.String(), "the account is closed, which is final")
 	case result.Reason == payment.ReasonAccountNotEmpty:
 		return nil, newError(http.StatusConflict, result.Reason.String(), "the account has a balance, expected zero")
-	case result.Reason == payment.ReasonNotAuthorized && canReadAll(ctx):
+	case result.Reason == payment.ReasonNotAuthorized && x.hasScope(access.ScopeReadAll):
 		return nil, newError(http.StatusForbidden, result.Reason.String(), "another member owns this account")
-	case result.Reason == payment.ReasonAmbiguousAccount && canReadAll(ctx):
+	case result.Reason == payment.ReasonAmbiguousAccount && x.hasScope(access.ScopeReadAll):
 		return nil, newError(http.StatusConflict, result.Reason.String(), "several accounts are spellings of this IBAN; name yours exactly as it was opened")
 	case result.Reason != payment.ReasonNone:
 		return nil, newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
 	}
-	return s.describeAccount(ctx, accountID, result, record), nil
+	return s.describeAccount(x, accountID, result, record), nil
 }
 
-// readBalance orders a read, which therefore follows every payment that was saved before the call.
-func (s *server) readBalance(ctx context.Context, accountID string) (*outgoingindex.Record, error) {
+func (s *server) readBalance(ctx context.Context, x *exchange, accountID string) (*outgoingindex.Record, error) {
 	read, err := payment.AppendReadBalance(nil, accountID)
 	if err != nil {
 		return nil, newInvalidError(err)
 	}
-	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
+	term, err := s.waitForTerm(ctx, x)
+	if err != nil {
 		return nil, err
 	}
-	outcomes, err := s.submitter.Submit(ctx, [][]byte{read})
+	outcomes, err := term.Read(ctx, &x.attempt, read)
 	if err != nil {
 		return nil, err
 	}
@@ -171,12 +165,12 @@ func (s *server) readBalance(ctx context.Context, accountID string) (*outgoingin
 }
 
 // describeAccount includes the balance only if the caller may read balances.
-func (s *server) describeAccount(ctx context.Context, accountID string, result payment.Result, record *outgoingindex.Record) *api.Account {
+func (s *server) describeAccount(x *exchange, accountID string, result payment.Result, record *outgoingindex.Record) *api.Account {
 	account := &api.Account{
 		Account: payment.NormalizeAccountID(accountID), Currency: s.currency.Code,
 		Status: result.AccountStatus.String(), Position: api.Position{Sequence: record.Sequence, Index: record.Index},
 	}
-	if getCaller(ctx).HasScope(access.ScopeReadOwn) {
+	if x.hasScope(access.ScopeReadOwn) {
 		account.Balance = s.currency.FormatAmount(result.Balance)
 	}
 	return account

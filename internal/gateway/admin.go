@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"mirova.example/viewsync/internal/gateway/checkpoint"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/health"
 )
@@ -14,13 +14,13 @@ import (
 // status describes one gateway. It holds no payment data.
 type status struct {
 	Member protocol.MemberID `json:"member"`
-	submitter.Status
+	election.Status
 	DiskLoss checkpoint.DiskLoss `json:"disk_loss"`
 	Problems []health.Problem    `json:"problems"`
 }
 
 func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.submitter.GetStatus(), DiskLoss: s.checkpoints.EstimateDiskLoss(), Problems: s.health.ListProblems()})
+	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.elector.GetStatus(), DiskLoss: s.checkpoints.EstimateDiskLoss(), Problems: s.health.ListProblems()})
 	return nil
 }
 
@@ -35,7 +35,7 @@ func (s *server) getMetrics(_ context.Context, writer http.ResponseWriter, reque
 func (s *server) checkProblems(context.Context, http.ResponseWriter, *http.Request) error {
 	err := health.CheckReadiness(s.health.ListProblems())
 	// A problem appears only after a delay, so its absence says nothing about a gateway that has just started.
-	if err == nil && !s.submitter.HasCaughtUp() && s.submitter.GetStatus().Role != submitter.RoleStandby {
+	if err == nil && !s.elector.HasCaughtUp() && s.elector.GetStatus().Role != election.RoleStandby {
 		return errors.New("the replicas have not confirmed the gateway's outbox since its start")
 	}
 	return err

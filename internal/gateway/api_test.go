@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -167,7 +165,7 @@ func FuzzReadBatch(f *testing.F) {
 	currency := payment.Currency{Code: "EUR", Exponent: 2}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var batch api.Batch
-		if err := readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)), maxBodySize, &batch); err != nil {
+		if err := decodeBody(body, &batch); err != nil {
 			if api.IsRetryable(err) {
 				t.Errorf("error %v is retryable", err)
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/wait"
-	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 type callerKey struct{}
@@ -30,8 +30,8 @@ func (s *server) isParty(ordered *api.OrderedPayment) bool {
 	return ordered.Member == s.member || ordered.CreditorMember != nil && *ordered.CreditorMember == s.member
 }
 
-// authorizeCall returns writer.ctx with its caller, if the token has scope.
-func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scope access.Scope) (context.Context, error) {
+// authorizeCall returns writer.ctx with its caller, if the token has a scope of current.
+func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, current *route) (context.Context, error) {
 	var caller *access.Caller
 	if scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		var err error
@@ -47,8 +47,8 @@ func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, scop
 	if err := admitConnection(writer, request); err != nil {
 		return nil, err
 	}
-	if !caller.HasScope(scope) {
-		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, scope))
+	if !caller.HasScope(current.scope) && !caller.HasScope(current.alternativeScope) {
+		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, current.scope))
 	}
 	return context.WithValue(writer.ctx, callerKey{}, caller), nil
 }
@@ -80,7 +80,7 @@ func recheckToken(writer http.ResponseWriter) error {
 
 // confirmToken is recheckToken after a starting or resumed gateway has learned of the revocations at the others.
 func (s *server) confirmToken(ctx context.Context, writer http.ResponseWriter) error {
-	if err := s.submitter.WaitForRevocations(ctx); err != nil {
+	if err := s.elector.WaitForRevocations(ctx); err != nil {
 		return err
 	}
 	return recheckToken(writer)
@@ -135,7 +135,8 @@ type loggedWriter struct {
 
 func (w *loggedWriter) logCall(status int) {
 	if w.status == 0 {
-		w.status, getConnectionState(w.request.Context()).idleTime = status, wallclock.GetMonotonicTime()
+		w.status = status
+		w.Header().Set(api.GatewayStatusHeader, strconv.Itoa(status))
 		w.ctx = w.request.Context()
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/gateway/access"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/protocol"
@@ -44,7 +44,7 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 		scoped := gateway.newScopedCaller(held)
 		for _, current := range gateway.gateway.server.listRoutes() {
 			method, path, _ := strings.Cut(current.pattern, " ")
-			if !slices.Contains(append(granted, held, access.ScopeAny), current.scope) {
+			if !slices.Contains(append(granted, held, access.ScopeAny), current.scope) && held != current.alternativeScope {
 				scoped.requireError(method, path, nil, http.StatusForbidden, api.CodeInsufficientScope, string(current.scope))
 			} else if status := scoped.getStatusCode(method, path); status == http.StatusForbidden || status == http.StatusUnauthorized {
 				t.Errorf("%s with scope %s has status %d", current.pattern, held, status)
@@ -99,7 +99,7 @@ func TestScopesHoldAcrossForwarding(t *testing.T) {
 	own.requireError(http.MethodGet, api.GetAccountPath(getAccountID(2)), nil, http.StatusNotFound, "unknown_account", "")
 	own.requireError(http.MethodPost, "/v1/payments", newPayment("c", "1"), http.StatusForbidden, api.CodeInsufficientScope, "pay")
 	// No token replaces the credential of a gateway.
-	require.Equal(t, payer.getStatusCode(http.MethodPost, submitter.ForwardPath), http.StatusMisdirectedRequest)
+	require.Equal(t, payer.getStatusCode(http.MethodPost, election.ProbePath), http.StatusMisdirectedRequest)
 }
 
 func TestPayeeGetsAReceiptByPosition(t *testing.T) {

@@ -35,15 +35,6 @@ func parseParameters(request *http.Request, names []string) (url.Values, error) 
 	return parameters, err
 }
 
-// readBody decodes a JSON body of at most maxSize bytes.
-func readBody(writer http.ResponseWriter, request *http.Request, maxSize int64, target any) error {
-	body, err := receiveBody(writer, request, maxSize)
-	if err != nil {
-		return err
-	}
-	return decodeBody(body, target)
-}
-
 func receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int64) (body []byte, err error) {
 	if err = (&http.MaxBytesError{Limit: maxSize}); request.ContentLength <= maxSize {
 		body, err = api.ReadBody(http.MaxBytesReader(writer, request.Body, maxSize), request.ContentLength)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -101,11 +102,22 @@ func callEndpoint[T any](c *caller, method, path string, body any, expectedStatu
 	c.t.Helper()
 	response := c.sendRequest(method, path, body)
 	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
+	answer := c.readValidResponse(response)
 	if response.StatusCode != expectedStatus {
 		c.t.Fatalf("%s %s returned %d %.300s, expected status %d", method, path, response.StatusCode, answer, expectedStatus)
 	}
+	if len(answer) > 0 {
+		require.NoError(c.t, json.Unmarshal(answer, &result, json.RejectUnknownMembers(true)))
+	}
+	return result
+}
+
+// readValidResponse returns the body of response, after checking it against openapi.yaml.
+func (c *caller) readValidResponse(response *http.Response) []byte {
+	c.t.Helper()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	require.Equal(c.t, response.Header.Get(api.GatewayStatusHeader), strconv.Itoa(response.StatusCode))
 	_, router := loadOpenAPI()
 	response.Request.URL = &url.URL{Path: response.Request.URL.EscapedPath()} // The router would split an ID at its slashes.
 	if route, _, err := router.FindRoute(response.Request); err == nil {
@@ -113,12 +125,9 @@ func callEndpoint[T any](c *caller, method, path string, body any, expectedStatu
 			RequestValidationInput: &openapi3filter.RequestValidationInput{Request: response.Request, Route: route},
 			Status:                 response.StatusCode, Header: response.Header,
 		}
-		require.NoError(c.t, openapi3filter.ValidateResponse(c.t.Context(), input.SetBodyBytes(answer)))
+		require.NoError(c.t, openapi3filter.ValidateResponse(c.t.Context(), input.SetBodyBytes(body)))
 	}
-	if len(answer) > 0 {
-		require.NoError(c.t, json.Unmarshal(answer, &result, json.RejectUnknownMembers(true)))
-	}
-	return result
+	return body
 }
 
 func (c *caller) submitPayment(submitted api.Payment, expectedStatus int) api.Outcome {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/textfile"
@@ -63,7 +63,7 @@ func (c *certificateSource) loadFiles() error {
 }
 
 func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	if hello.ServerName == submitter.PeerServerName {
+	if hello.ServerName == election.PeerServerName {
 		peerConfig, err := link.NewTLSConfig(c.getGatewayKey(), nil)
 		if err != nil {
 			return nil, err

@@ -17,8 +17,8 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
-	"mirova.example/viewsync/internal/gateway/submitter"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/recordstore"
@@ -111,8 +111,8 @@ func (s *server) newSnapshotFinder(part checkpoint.Part) recordstore.SnapshotFin
 }
 
 func (s *server) describeGateway() (described checkpoint.Gateway) {
-	described.Outbox, described.IsCaughtUp = s.submitter.GetOutbox()
-	described.HasCaughtUpPeer, described.IsPaying = s.submitter.HasCaughtUpPeer(), s.submitter.GetStatus().Role == submitter.RolePaying
+	described.Outbox, described.IsCaughtUp = s.elector.GetOutbox()
+	described.HasCaughtUpPeer, described.IsPaying = s.elector.HasCaughtUpPeer(), s.elector.GetStatus().Role == election.RolePaying
 	return described
 }
 
@@ -125,7 +125,7 @@ func (s *server) takeIncomingSnapshot() *checkpoint.Snapshot {
 
 // isOutboxLoadingFilters keeps the download of the incoming index from delaying payments.
 func (s *server) isOutboxLoadingFilters() bool {
-	opened, _ := s.submitter.GetOutbox()
+	opened, _ := s.elector.GetOutbox()
 	return opened != nil && opened.IsLoadingFilters()
 }
 

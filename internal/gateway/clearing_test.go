@@ -143,11 +143,11 @@ func TestOwnerBlocksUnblocksAndClosesAnAccount(t *testing.T) {
 	require.Equal(t, status, payment.AccountDebitsBlocked)
 	gateway.requireOutcomes("account_blocked", newPayment("a", "1"))
 	gateway.requireError(http.MethodPut, path, `{"status":"frozen"}`, http.StatusBadRequest, api.CodeInvalidRequest, "debits_blocked")
-	gateway.requireError(http.MethodPut, path, `{"status":"closed"}`, http.StatusConflict, "account_not_empty", "")
+	require.Equal(t, gateway.sendStatusChange(getAccountID(0), newStatusChange("closed")), "account_not_empty")
 	gateway.requireError(http.MethodPut, api.GetAccountStatusPath(getAccountID(1)), `{"status":"blocked"}`, http.StatusForbidden, "not_authorized", "")
-	callEndpoint[api.Account](gateway, http.MethodPut, path, `{"status":"open"}`, http.StatusOK)
+	require.Equal(t, gateway.sendStatusChange(getAccountID(0), newStatusChange("open")), "open")
 	gateway.requireSettled(newPayment("b", "10000000"))
-	require.Equal(t, callEndpoint[api.Account](gateway, http.MethodPut, path, `{"status":"closed"}`, http.StatusOK).Status, "closed")
+	require.Equal(t, gateway.sendStatusChange(getAccountID(0), newStatusChange("closed")), "closed")
 	gateway.requireError(http.MethodPost, "/v1/accounts", api.AccountRequest{Account: getAccountID(0)}, http.StatusConflict, "account_closed", "")
 }
 

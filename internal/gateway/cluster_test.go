@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -101,6 +102,14 @@ func newDirectories(t *testing.T) []*config.Directory {
 func newScriptedCluster(t *testing.T) *scriptedCluster {
 	t.Parallel()
 	return startScriptedCluster(t, nil)
+}
+
+// runUnderEachVersion runs test under each protocol version that has its own form of records and cancellations.
+func runUnderEachVersion(t *testing.T, test func(*testing.T, *scriptedCluster)) {
+	t.Parallel()
+	for _, version := range []protocol.Version{protocol.Version4, protocol.MaxVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, newScriptedClusterOfVersion(t, version)) })
+	}
 }
 
 // startScriptedCluster first runs payInVersion1, unless that is nil, on a chain of protocol version 1.
@@ -216,11 +225,21 @@ func (c *scriptedCluster) withholdPayment(paymentID string) {
 func listPaymentIDs(request *protocol.Request) (paymentIDs []string) {
 	var instruction payment.Instruction
 	for data, rest, isItem := protocol.CutItem(request.Payload); isItem && request.Kind == protocol.RequestExecute; data, rest, isItem = protocol.CutItem(rest) {
-		if instruction.Decode(data) == nil && instruction.Kind == payment.KindTransfer {
+		if instruction.Interpret(data) == nil && instruction.Kind == payment.KindTransfer {
 			paymentIDs = append(paymentIDs, string(instruction.ID))
 		}
 	}
 	return paymentIDs
+}
+
+func hasInstruction(request *protocol.Request, kind payment.Kind) bool {
+	var instruction payment.Instruction
+	for data, rest, isItem := protocol.CutItem(request.Payload); isItem && request.Kind == protocol.RequestExecute; data, rest, isItem = protocol.CutItem(rest) {
+		if instruction.Interpret(data) == nil && instruction.Kind == kind {
+			return true
+		}
+	}
+	return false
 }
 
 // replayRequests orders again every request that the cluster has ever received.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"time"
 
@@ -12,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
-	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 const (
@@ -23,45 +22,6 @@ const (
 	overflowProblemDuration = 20 * time.Second
 )
 
-// connectionState belongs to one connection, whose calls do not overlap, because the API does not offer HTTP/2.
-type connectionState struct {
-	// idleTime is when the connection was established or its latest answer began. The next call may have been sent at any time since.
-	idleTime time.Time
-	// hasFencedCall means that a fence has refused a call without a fencing token.
-	hasFencedCall bool
-}
-
-type connectionStateKey struct{}
-
-// addConnectionState is the ConnContext of an http.Server.
-func addConnectionState(ctx context.Context, connection net.Conn) context.Context {
-	ctx = listener.AddToContext(ctx, connection)
-	// The connection may have waited in the accept queue since before a fence.
-	var age time.Duration
-	if tcp := listener.GetTCPConnection(ctx); tcp != nil {
-		age = listener.GetMinimumAge(tcp)
-	}
-	return context.WithValue(ctx, connectionStateKey{}, &connectionState{idleTime: wallclock.GetMonotonicTime().Add(-age)})
-}
-
-// getConnectionState returns the state of a new connection if ctx has none.
-func getConnectionState(ctx context.Context) *connectionState {
-	if state, isSet := ctx.Value(connectionStateKey{}).(*connectionState); isSet {
-		return state
-	}
-	return &connectionState{idleTime: wallclock.GetMonotonicTime()}
-}
-
-// closeAfterSecondRefusal follows a fence's refusal of a call without a token. If its retries rotate through idle
-// connections, lookups of the ID could otherwise fence each of them.
-func closeAfterSecondRefusal(writer http.ResponseWriter, request *http.Request) {
-	state := getConnectionState(request.Context())
-	if state.hasFencedCall {
-		writer.Header().Set("Connection", "close")
-	}
-	state.hasFencedCall = true
-}
-
 // admitConnection applies the connection limit to a call that has shown a credential.
 func admitConnection(writer http.ResponseWriter, request *http.Request) error {
 	admission := listener.Admit(request.Context())
@@ -69,7 +29,7 @@ func admitConnection(writer http.ResponseWriter, request *http.Request) error {
 		writer.Header().Set("Connection", "close")
 	}
 	if admission == listener.Refused {
-		return newOverloadedError(errors.New("the gateway is at its connection limit"))
+		return api.NewOverloadedError(errors.New("the gateway is at its connection limit"))
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -151,13 +151,15 @@ func TestPaymentOlderThanTheWindowIsNeverReportedRejected(t *testing.T) {
 func (c *caller) fillQueue(count int) {
 	read, err := payment.AppendReadBalance(nil, "a")
 	require.NoError(c.t, err)
-	paying := c.gateway.server.submitter
-	runUntilStopped(c.t, func(ctx context.Context) { _, _ = paying.Submit(ctx, slices.Repeat([][]byte{read}, count)) })
+	paying := c.gateway.server.elector
+	runUntilStopped(c.t, func(ctx context.Context) {
+		_, _ = paying.GetRoute().Term.Read(ctx, &dispatch.Attempt{}, slices.Repeat([][]byte{read}, count)...)
+	})
 	require.WaitUntil(c.t, time.Minute, "the queue is filled", func() bool { return paying.GetStatus().UnresolvedCount >= count })
 }
 
 func TestKnownOutcomeDoesNotWaitForTheBacklog(t *testing.T) {
-	for _, backlogCount := range []int{submitter.MaxUnresolved / 2, submitter.MaxUnresolved} {
+	for _, backlogCount := range []int{dispatch.MaxUnresolved / 2, dispatch.MaxUnresolved} {
 		t.Run(fmt.Sprint(backlogCount), func(t *testing.T) {
 			cluster := newScriptedCluster(t)
 			gateway, payments := cluster.startGateway(0), newPayments("p", 1000)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -231,7 +231,7 @@ func TestFullQueueRefusesAWholeBatch(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	gateway := cluster.startPayer()
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
-	gateway.fillQueue(submitter.MaxUnresolved - 1)
+	gateway.fillQueue(dispatch.MaxUnresolved - 1)
 	gateway.requireError(http.MethodPost, "/v1/payment-batches", api.Batch{Payments: newPayments("p", 2)},
 		http.StatusServiceUnavailable, api.CodeOverloaded, "not accepted")
 	cluster.setScript(nil)

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -75,7 +75,7 @@ func relayConnection(connected context.Context, inbound net.Conn, address string
 	_, _ = io.Copy(io.Discard, inbound)
 }
 
-func (c *caller) getStatus() submitter.Status { return c.gateway.server.submitter.GetStatus() }
+func (c *caller) getStatus() election.Status { return c.gateway.server.elector.GetStatus() }
 
 // waitUntilReconciled makes no call.
 func (c *caller) waitUntilReconciled(position api.Position) {
@@ -225,7 +225,7 @@ func TestStandbyCompletesABatchThatThePayerBegan(t *testing.T) {
 			requireAscendingOutcomes(t, outcomes)
 			cluster.replayRequests()
 			cluster.requireTotalPaid(3000)
-			require.Equal(t, standby.getStatus().Role, submitter.RolePaying)
+			require.Equal(t, standby.getStatus().Role, election.RolePaying)
 		})
 	}
 }

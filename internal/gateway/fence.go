@@ -1,164 +1,100 @@
 package gateway
 
 import (
-	"context"
-	"encoding/base64"
-	"errors"
+	"cmp"
 	"fmt"
-	"math/big"
+	"math"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
-// applyFence wraps an endpoint that changes the ledger. It tells the submitter when the call began, and
-// answers a call that a fence has refused.
-func (s *server) applyFence(serve endpoint) endpoint {
-	return func(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-		origin, marks, err := parseOrigin(request)
-		if err != nil {
-			return newInvalidError(err)
-		}
-		if origin.Token != nil && origin.BatchSequence != nil {
-			ctx = context.WithValue(ctx, rowMarksKey{}, marks)
-			request = request.WithContext(context.WithValue(request.Context(), rowMarksKey{}, marks))
-		}
-		var getCallKey func() refusedCallKey
-		if origin.Token == nil {
-			getCallKey = hashRequest(request)
-		}
-		origin.CheckCaller = getCaller(ctx).CheckToken
-		if err = s.submitter.DeferToTokenIssuer(origin); err == nil {
-			err = serve(submitter.WithOrigin(ctx, origin), writer, request.WithContext(submitter.WithOrigin(request.Context(), origin)))
-		}
-		if errors.Is(err, submitter.ErrCallerRevoked) {
-			return refuseCaller(writer, err)
-		}
-		fenced, isFenced := errors.AsType[*submitter.FencedError](err)
-		if getCallKey != nil {
-			s.refusedCalls.recordAttempt(getCallKey(), isFenced)
-		}
-		if !isFenced {
-			return err
-		}
-		if origin.Token != nil {
-			if writer.Header().Set(api.FenceHeader, fenced.NextToken.String()); origin.BusinessDay != 0 {
-				writer.Header().Set(api.BusinessDayHeader, origin.BusinessDay.String())
-			}
-			if origin.BatchSequence != nil {
-				writer.Header().Set(api.BatchSequenceHeader, formatBatchSequence(origin, *marks))
-			}
-		} else {
-			closeAfterSecondRefusal(writer, request)
-		}
-		message := fmt.Sprintf("this request was not accepted; send it again if it is still intended: %v", fenced)
-		switch {
-		case fenced.MayHaveExecuted:
-			return newOutcomeUnknownError(fenced)
-		case origin.Token != nil:
-			return newError(http.StatusPreconditionFailed, api.CodeStaleFence, message)
-		}
-		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, message)
+// fenceParameter holds the block of a fencing token in the URL of a redirect. In a lookup it is true or false.
+const fenceParameter = "fence"
+
+// parseFencingToken accepts 0.SEQUENCE, and the TERM.AGE that a gateway of v0.4.0 issues.
+func parseFencingToken(text string) (dispatch.FencingToken, error) {
+	termText, sequenceText, _ := strings.Cut(text, ".")
+	term, termError := strconv.ParseUint(termText, 16, 64)
+	sequence, sequenceError := strconv.ParseInt(sequenceText, 10, 64)
+	if termError != nil || sequenceError != nil {
+		return dispatch.FencingToken{}, newHeaderError(api.FenceHeader, text, api.InitialFencingToken)
 	}
+	if term != 0 || sequence < 0 {
+		return dispatch.ForeignToken, nil
+	}
+	return dispatch.FencingToken{IsPresent: true, Sequence: protocol.Sequence(sequence)}, nil
 }
 
-// formatBatchSequence returns the value of api.BatchSequenceHeader, without its trailing empty fields.
-func formatBatchSequence(origin *submitter.Origin, marks rowMarks) string {
-	encodeField := base64.RawURLEncoding.EncodeToString
-	return strings.TrimRight(fmt.Sprintf("%d.%s.%s", *origin.BatchSequence, encodeField(marks), encodeField(origin.BatchPredecessors.Bytes())), ".")
+func newHeaderError(name, actual, initialValue string) error {
+	return newInvalidError(fmt.Errorf("header %s is %.50q, expected %s or the value from a gateway's response", name, actual, initialValue))
 }
 
-func parsePredecessors(text string, predecessors *big.Int) error {
-	bitmap, err := base64.RawURLEncoding.DecodeString(text)
-	if predecessors.SetBytes(bitmap).BitLen() > protocol.MaxReplicas {
-		return fmt.Errorf("the bitmap of predecessors has %d bits, expected at most %d", predecessors.BitLen(), protocol.MaxReplicas)
+// parseAttempt returns the fencing token and the pin of a request that changes the ledger.
+func parseAttempt(request *http.Request) (attempt dispatch.Attempt, err error) {
+	tokenText := request.Header.Get(api.FenceHeader)
+	if tokenText != "" {
+		attempt.Token, err = parseFencingToken(tokenText)
+	} else if request.URL.RawQuery != "" {
+		attempt.Token, err = parseFenceParameter(request.URL.Query())
 	}
-	return err
-}
-
-func parseOrigin(request *http.Request) (*submitter.Origin, *rowMarks, error) {
-	origin, marks := submitter.NewOrigin(request.Context(), getConnectionState(request.Context()).idleTime), new(rowMarks)
-	if text := request.Header.Get(api.FenceHeader); text != "" {
-		token, err := submitter.ParseFencingToken(text)
-		if err != nil {
-			return nil, nil, fmt.Errorf("header %s: %w", api.FenceHeader, err)
-		}
-		origin.Token = &token
-	}
-	if text := request.Header.Get(api.BusinessDayHeader); text != "" {
-		var err error
-		if origin.BusinessDay, err = payment.ParseDate(text); err != nil {
-			return nil, nil, fmt.Errorf("header %s: %w", api.BusinessDayHeader, err)
-		}
-	}
-	if text := request.Header.Get(api.BatchSequenceHeader); text != "" {
-		sequenceText, suffix, _ := strings.Cut(text, ".")
-		marksText, predecessorsText, _ := strings.Cut(suffix, ".")
-		sequence, err := strconv.ParseUint(sequenceText, 10, 64)
-		if err == nil {
-			*marks, err = parseRowMarks(marksText)
-		}
-		if err == nil {
-			err = parsePredecessors(predecessorsText, &origin.BatchPredecessors)
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("header %s is %.40q, expected 0 or the value from a gateway's answer", api.BatchSequenceHeader, text)
-		}
-		origin.BatchSequence = new(protocol.Sequence(sequence))
-	}
-	return origin, marks, nil
-}
-
-// fenceEarlierAttempts precedes an answer with a new pin or new rowMarks. A late copy of an earlier attempt lacks them, so it
-// could execute a refused row after later ones. The last row precedes no other.
-func (s *server) fenceEarlierAttempts(ctx context.Context, payments []api.Payment, submissions []submission) error {
-	var paymentIDs []string
-	for index := range len(payments) - 1 {
-		date, _ := payment.ParseDate(payments[index].Date) // parseSubmission has validated it.
-		if _, isRefused := markedReasons[submissions[index].mark]; isRefused || submitter.IsAfterPinnedDay(ctx, date) {
-			paymentIDs = append(paymentIDs, payments[index].ID)
-		}
-	}
-	if _, err := s.submitter.FenceRefusedPayments(ctx, paymentIDs); err != nil {
-		return newOutcomeUnknownError(err)
-	}
-	return nil
-}
-
-// fenceRefusals makes each refusal final: no earlier call executes such a row afterwards. A row that an earlier call
-// has executed meanwhile gets that outcome. ReasonExpiredDate needs no fence, because its status is unknown.
-func (s *server) fenceRefusals(ctx context.Context, payments []api.Payment, submissions []submission) error {
-	var refused []*submission
-	var paymentIDs []string
-	for index := range submissions {
-		if outcome := &submissions[index].outcome; outcome.State == submitter.StateRefused && outcome.Reason != payment.ReasonExpiredDate {
-			refused, paymentIDs = append(refused, &submissions[index]), append(paymentIDs, payments[index].ID)
-		}
-	}
-	if len(refused) == 0 {
-		return nil
-	}
-	records, err := s.submitter.FenceRefusedPayments(ctx, paymentIDs)
 	if err != nil {
-		return newOutcomeUnknownError(err)
+		return attempt, err
 	}
-	isReported := map[api.Position]bool{}
-	for index := range submissions {
-		if record := submissions[index].outcome.Record; record != nil {
-			isReported[api.Position{Sequence: record.Sequence, Index: record.Index}] = true
-		}
+	attempt.Pin, err = parsePin(request.Header)
+	attempt.NeedsPin = tokenText != "" && request.Header.Get(api.BatchSequenceHeader) != "" && attempt.Pin.Sequence == 0
+	return attempt, err
+}
+
+func parseFenceParameter(parameters url.Values) (dispatch.FencingToken, error) {
+	sequence, err := parseInteger(parameters, fenceParameter, 0, 0, math.MaxInt64)
+	return dispatch.FencingToken{IsPresent: parameters.Has(fenceParameter), Sequence: protocol.Sequence(sequence)}, err
+}
+
+func parsePin(header http.Header) (pin dispatch.Pin, err error) {
+	pin.BusinessDay, err = payment.ParseDate(header.Get(api.BusinessDayHeader))
+	if err != nil {
+		return pin, newInvalidError(fmt.Errorf("header %s is %w", api.BusinessDayHeader, err))
 	}
-	for index, record := range records {
-		switch current := refused[index]; {
-		case record == nil || isReported[api.Position{Sequence: record.Sequence, Index: record.Index}]:
-		case current.Return == nil && payment.HasSameContent(record.Instruction, current.instruction), current.Return != nil && current.isEvidentRepeat(record):
-			current.outcome = submitter.Outcome{State: submitter.StateRepeated, Record: record}
-		}
+	text := cmp.Or(header.Get(api.BatchSequenceHeader), "0")
+	// A gateway of v0.4.0 appends further fields.
+	sequenceText, _, _ := strings.Cut(text, ".")
+	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
+	if err != nil {
+		return pin, newHeaderError(api.BatchSequenceHeader, text, "0")
 	}
-	return nil
+	pin.Sequence = protocol.Sequence(sequence)
+	return pin, nil
+}
+
+// setResendHeaders gives the caller what its resend after stale needs.
+func setResendHeaders(header http.Header, stale *dispatch.StaleError) {
+	header.Set(api.FenceHeader, fmt.Sprintf("0.%d", stale.Sequence))
+	if stale.Pin.Sequence != 0 {
+		header.Set(api.BatchSequenceHeader, fmt.Sprint(stale.Pin.Sequence))
+	}
+	if stale.Pin.BusinessDay != 0 {
+		header.Set(api.BusinessDayHeader, stale.Pin.BusinessDay.String())
+	}
+}
+
+// refuseStale returns 412, or a redirect for a payment without api.FenceHeader, which HTTP libraries follow by themselves.
+// A status change gets no redirect, because curl --fail takes that for success.
+func (x *exchange) refuseStale(stale *dispatch.StaleError) error {
+	message := fmt.Sprintf("this request had no effect: %v; if it is still intended, send it again", stale)
+	if x.request.Header.Get(api.FenceHeader) != "" || x.request.Method != http.MethodPost {
+		token := x.writer.Header().Get(api.FenceHeader)
+		return newError(http.StatusPreconditionFailed, api.CodeStaleFence, fmt.Sprintf("%s with the header %s: %s", message, api.FenceHeader, token))
+	}
+	parameters := x.request.URL.Query()
+	parameters.Set(fenceParameter, fmt.Sprint(stale.Sequence))
+	location := x.request.URL.Path + "?" + parameters.Encode()
+	x.writer.Header().Set("Location", location)
+	return newError(http.StatusTemporaryRedirect, api.CodeStaleFence, fmt.Sprintf("%s to %s, as curl --location does", message, location))
 }

@@ -18,17 +18,20 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/workerpool"
 )
 
 // stopTimeout bounds the wait for a disk that does not answer. The outbox needs no clean shutdown.
@@ -117,11 +120,15 @@ func newServer(directory *config.Directory, connection *client.Client, options O
 		IsDeferred: directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
 		Source: s.checkpoints, FindSnapshot: s.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: s.isOutboxLoadingFilters,
 	})
-	s.predecessors, s.returnLimits = incomingindex.NewPredecessors(s.incoming.Config), newReturnLimits(limits.GatewayConnections)
-	s.version2Returns = reconcile.NewVersion2Returns(connection, identity, directory.GetGatewayPath(), options.Logger)
+	s.returns = returns.NewResolver(returns.Config{
+		Member: member, GenesisVersion: committee.Version, Client: connection, Reader: s.reader,
+		Incoming: s.incoming, Predecessors: incomingindex.NewPredecessors(s.incoming.Config),
+		Version2Returns: reconcile.NewVersion2Returns(connection, identity, directory.GetGatewayPath(), options.Logger),
+		MaxRequests:     limits.GatewayConnections / connectionShare,
+	})
 	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))
-	s.receiptWorkers = newWorkerPool(receiptWorkerCount, "reading blocks for receipts")
-	s.submitter = submitter.New(submitter.Config{
+	s.receiptWorkers = workerpool.New(receiptWorkerCount, api.NewOverloadedError(fmt.Errorf("%d requests are reading blocks for receipts", receiptWorkerCount)))
+	s.elector = election.New(election.Config{
 		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outgoingindex.Option{
@@ -137,7 +144,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	defer g.client.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	g.logger.Info("gateway listening", "address", g.apiListener.Addr())
-	group.Go(func() error { return g.server.submitter.Run(ctx) })
+	group.Go(func() error { return g.server.elector.Run(ctx) })
 	group.Go(func() error {
 		select {
 		case <-g.keyReplaced:
@@ -172,7 +179,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.server.predecessors.Run(ctx, g.server.health.Register("gateway_predecessor_index_failing", health.Warning, time.Minute).Report)
+		g.server.returns.Predecessors.Run(ctx, g.server.health.Register("gateway_predecessor_index_failing", health.Warning, time.Minute).Report)
 		return nil
 	})
 	group.Go(func() error {
@@ -185,7 +192,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		g.server.version2Returns.Run(ctx)
+		g.server.returns.Version2Returns.Run(ctx)
 		return nil
 	})
 	go g.server.closeIdleDays(ctx)

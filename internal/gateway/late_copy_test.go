@@ -18,7 +18,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -66,8 +65,7 @@ func (p *recordingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	p.upstream.ServeHTTP(writer, request)
 }
 
-// deliverCopies sends every recorded call, the latest first, and waits for the answers. It sends each twice, because
-// the first refusal of another term's token precedes the fences.
+// deliverCopies sends every recorded call, the latest first, and waits for the answers. It sends each twice.
 func (p *recordingProxy) deliverCopies() {
 	p.mutex.Lock()
 	copies := p.copies
@@ -170,13 +168,13 @@ func TestUploadThatBeganBeforeNotFoundDoesNotExecute(t *testing.T) {
 		fmt.Fprint(connection, "}")
 		answer, err := io.ReadAll(connection)
 		require.NoError(t, err)
-		require.Equal(t, string(answer[:len("HTTP/1.1 503")]), "HTTP/1.1 503")
+		require.Equal(t, string(answer[:len("HTTP/1.1 307")]), "HTTP/1.1 307")
 		cluster.requireTotalPaid(int64(100 * index))
 		receiver.requireSettled(submitted)
 	}
 }
 
-func TestReturnIsPendingWhileItsOriginalIsResolved(t *testing.T) {
+func TestReturnDoesNotExecuteAfterNotFoundWhileItsOriginalIsResolved(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	original := selectPosition(cluster.startPayer().requireSettled(newPayment("p", "1")))
 	payee, reached := cluster.startGateway(1), make(chan struct{})
@@ -193,12 +191,14 @@ func TestReturnIsPendingWhileItsOriginalIsResolved(t *testing.T) {
 	connection := payee.beginPlainCall(formatJSON(api.Payment{ID: "refund", Purpose: "return", Amount: "1", Original: &original}), 0)
 	defer connection.Close()
 	<-reached
-	callEndpoint[api.Outcome](payee, http.MethodGet, "/v1/payments/refund", nil, http.StatusAccepted)
-	payee.requireNotFound("/v1/payments/other")
+	payee.requireNotFound("/v1/payments/refund")
 	cluster.setScript(nil)
 	cluster.releaseWithheld()
-	_, err := io.ReadAll(connection)
+	response, err := io.ReadAll(connection)
 	require.NoError(t, err)
+	require.Equal(t, string(response[:len("HTTP/1.1 307")]), "HTTP/1.1 307")
+	cluster.requireTotalPaid(100)
+	payee.requireSettled(api.Payment{ID: "refund", Purpose: "return", Amount: "1", Original: &original})
 	cluster.requireTotalPaid(0)
 }
 
@@ -236,7 +236,6 @@ func TestLateCopyDoesNotExecuteAfterARefusal(t *testing.T) {
 	require.Equal(t, formatReasons(outcomes), "settled settled")
 }
 
-// A gateway cannot tell this copy from a resubmission. See journal/bugs/w1-payment-after-not-found.md.
 func TestLateCopyWithoutAFencingTokenDoesNotExecuteAfterNotFound(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payer, proxy := cluster.startPayer(), startRecordingProxy(t, cluster.directories[0].Settings.Listen.Gateway)
@@ -245,8 +244,9 @@ func TestLateCopyWithoutAFencingTokenDoesNotExecuteAfterNotFound(t *testing.T) {
 	payer.requireNotFound("/v1/payments/abandoned")
 	proxy.copies[0].Header.Del(api.FenceHeader)
 	proxy.deliverCopies()
-	status := payer.getStatusCode(http.MethodGet, "/v1/payments/abandoned")
-	knownbug.ExpectFailure(t, "W1", func(t testing.TB) { require.Equal(t, status, http.StatusNotFound) })
+	payer.requireNotFound("/v1/payments/abandoned")
+	cluster.requireTotalPaid(0)
+	payer.requireSettled(newPayment("abandoned", "1"))
 }
 
 func TestLateCopyDoesNotExecuteAfterDuplicateID(t *testing.T) {

@@ -20,7 +20,7 @@ func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
 	cluster.nameAgent("0")
 	var expected []api.Outcome
 	for _, status := range []string{"blocked", "open"} {
-		callEndpoint[api.Account](owner, http.MethodPut, api.GetAccountStatusPath(getAccountID(1)), api.AccountStatusRequest{Status: status}, http.StatusOK)
+		require.Equal(t, owner.sendStatusChange(getAccountID(1), newStatusChange(status)), status)
 		require.Equal(t, sendFunding(successor, status, http.StatusConflict).Reason, "not_authorized")
 		first := sendFunding(predecessor, status, http.StatusOK)
 		first.Repeated = true

@@ -86,7 +86,7 @@ func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, he
 	httpServer := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       addConnectionState,
+		ConnContext:       listener.AddToContext,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: headerTimeout,

@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -46,8 +45,7 @@ func TestGatewaysAgreeOnStatusesAndFundings(t *testing.T) {
 	for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &clearingModel{modelRun: newModelRun(t, seed), random: rand.New(rand.NewPCG(seed, 2)), fundings: map[string]modelFunding{}, caseCounts: map[string]int{}}
-			m.version, m.proxies, m.checkLiquidity = protocol.MaxVersion, map[*modelGateway]*recordingProxy{}, m.checkFundingEntry
-			m.cluster.chain.ActivateVersion(m.version)
+			m.proxies, m.checkLiquidity = map[*modelGateway]*recordingProxy{}, m.checkFundingEntry
 			m.cluster.nameAgent("0")
 			m.changeStatus()
 			for range modelStepCount {

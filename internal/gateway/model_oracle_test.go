@@ -73,12 +73,6 @@ func (r *modelRequest) namesOriginal(record *modelRecord) bool {
 		isOmittedOrEqual(o.Debtor, record.Debtor) && isOmittedOrEqual(o.Creditor, record.Creditor)
 }
 
-// mayResendVersion2Return reports whether the request, a return with neither date nor position, has the ID of record, a return of
-// protocol version 2. Only those lack a digest in InstructionID, and their date does not show whether the caller gave one.
-func (r *modelRequest) mayResendVersion2Return(record *modelRecord) bool {
-	return r.Date == "" && r.Original.Sequence == 0 && record.Member == r.member && record.ID == r.ID && record.IsReturn() && record.InstructionID == ""
-}
-
 func (o *modelOracle) selectRecords(isSelected func(*modelRecord) bool) []*modelRecord {
 	return slices.DeleteFunc(slices.Clone(o.records), func(record *modelRecord) bool { return !isSelected(record) })
 }
@@ -202,7 +196,7 @@ func (o *modelOracle) wasReasonTrue(request *modelRequest, reason string, start 
 		return date > start.today
 	case "expired_date":
 		return date != 0 && date < o.now.getCutoff() || request.IsReturn() && slices.ContainsFunc(o.records, func(record *modelRecord) bool {
-			return record.day < o.now.getCutoff() && (record.Sequence == request.Original.Sequence || slices.Contains(possibleOriginals, record) || request.mayResendVersion2Return(record))
+			return record.day < o.now.getCutoff() && (record.Sequence == request.Original.Sequence || slices.Contains(possibleOriginals, record))
 		})
 	case "duplicate_id":
 		return slices.ContainsFunc(o.records, func(record *modelRecord) bool {

@@ -15,7 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -42,8 +42,8 @@ func TestGatewaysAgreeWithTheLedger(t *testing.T) {
 			defer t.Logf("replay with: go test ./internal/gateway -run GatewaysAgree -model-first-seed %d -model-seeds 1", seed)
 			m := newModelRun(t, seed)
 			for step := range modelStepCount {
-				if step == modelStepCount/3 && m.version == protocol.Version2 {
-					m.version = protocol.Version3
+				if step == modelStepCount/3 && m.version < protocol.MaxVersion && m.firstVersion == protocol.Version2 {
+					m.version = protocol.MaxVersion
 					m.cluster.chain.ActivateVersion(m.version)
 				}
 				m.runStep()
@@ -51,31 +51,6 @@ func TestGatewaysAgreeWithTheLedger(t *testing.T) {
 			m.resendAll()
 		})
 	}
-}
-
-func TestModelAcceptsExpiredDateOnlyForTheIDOfAVersion2Return(t *testing.T) {
-	m := newModelRun(t, 3)
-	sendRequest := func(member protocol.MemberID, sent api.Payment, expectedReason string) *modelRequest {
-		start := m.readHistory()
-		sent.Amount, sent.Currency, sent.Reference = "1.00", modelCurrency.Code, fmt.Sprint("request ", len(m.requests))
-		requests := []*modelRequest{{Payment: sent, member: member, creationSequence: start.sequence}}
-		m.requests = append(m.requests, requests...)
-		outcomes, err := sendModelRequests(m.gateways[member][0].caller, requests)
-		require.NoError(t, err)
-		require.Equal(t, outcomes[0].Reason, expectedReason)
-		m.requireOutcomes(requests, outcomes, start)
-		return requests[0]
-	}
-	returnNewPayment := func(returnID, date, expectedReason string) *modelRequest {
-		original := sendRequest(0, api.Payment{ID: fmt.Sprint("own-", len(m.requests)), Debtor: getAccountID(0), Creditor: getAccountID(1)}, "")
-		return sendRequest(1, api.Payment{ID: returnID, Date: date, Purpose: "return", Original: &api.Original{ID: original.ID}}, expectedReason)
-	}
-	returnNewPayment("version-2", m.readHistory().today.String(), "")
-	m.cluster.chain.ActivateVersion(protocol.Version3)
-	returnNewPayment("version-3", m.now.today.String(), "")
-	m.cluster.chain.SetTime(m.cluster.chain.GetTime().AddDate(0, 0, windowDays+2))
-	returnNewPayment("version-2", "", "expired_date")
-	require.Equal(t, m.wasReasonTrue(returnNewPayment("version-3", "", ""), "expired_date", m.now), false)
 }
 
 type modelGateway struct {
@@ -95,12 +70,18 @@ type modelRun struct {
 }
 
 func newModelRun(t *testing.T, seed uint64) *modelRun {
-	version := protocol.Version3
+	firstVersion := protocol.Version4
 	if seed%4 == 3 {
-		version = protocol.Version2
+		firstVersion = protocol.Version2
+	} else if seed%2 == 0 {
+		firstVersion = protocol.MaxVersion
 	}
-	cluster := newScriptedClusterOfVersion(t, version)
-	m := &modelRun{modelOracle: modelOracle{t: t, chain: cluster.chain}, random: rand.New(rand.NewPCG(seed, 1)), cluster: cluster, firstVersion: version, version: version}
+	cluster := newScriptedClusterOfVersion(t, firstVersion)
+	version := max(firstVersion, protocol.Version4)
+	if version != firstVersion {
+		cluster.chain.ActivateVersion(version)
+	}
+	m := &modelRun{modelOracle: modelOracle{t: t, chain: cluster.chain}, random: rand.New(rand.NewPCG(seed, 1)), cluster: cluster, firstVersion: firstVersion, version: version}
 	// Block time is ahead of the gateways' clocks, or behind them.
 	cluster.chain.SetTime(time.Now().Truncate(24*time.Hour).AddDate(0, 0, -1000*m.random.IntN(2)))
 	for member := range m.gateways {
@@ -198,7 +179,7 @@ func (m *modelRun) interruptCalls(member int) {
 		case <-reached:
 		}
 		for _, gateway := range m.gateways[member] {
-			if action != executeAndReply && gateway.getStatus().Role != submitter.RoleStandby {
+			if action != executeAndReply && gateway.getStatus().Role != election.RoleStandby {
 				m.restartGateway(gateway)
 			}
 		}
@@ -319,10 +300,6 @@ func (m *modelRun) chooseRequest(member protocol.MemberID) *modelRequest {
 		request.Purpose, request.Original = "return", m.describeOriginal(chooseRecent(m.random, received))
 		if m.isChosen(15) {
 			request.Debtor = m.chooseAccount(int(member))
-		}
-		// Version 2 forgets the ID of a return, and only a date or a position then keeps it from settling again.
-		if m.version == protocol.Version2 && request.Date == "" && request.Original.Sequence == 0 {
-			request.Date = m.now.today.String()
 		}
 	default:
 		request.Payment = m.newTransfer(3 + m.random.IntN(2))

@@ -4,8 +4,9 @@ info:
   version: "1"
   description: |
     One member's access to the cluster. A payment executes at most once per ID, so the answer to any
-    failure or timeout is to send the same payment again. An outcome is reported only after f+1
-    replicas agree on it. Unknown or repeated JSON names and query parameters are refused.
+    failure or timeout is to send the same payment again. To give a payment up, cancel it until you get an
+    outcome. An outcome is reported only after f+1 replicas agree on it. Unknown or repeated JSON names and
+    query parameters are refused. Every response of a gateway has the header Viewsync-Gateway-Status.
 servers:
   - url: http://127.0.0.1:7103
     description: Member 0 of a cluster with the default ports. Other hosts require https.
@@ -20,6 +21,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
+        - $ref: "#/components/parameters/redirectFence"
       requestBody:
         required: true
         content:
@@ -28,18 +30,24 @@ paths:
       responses:
         "200":
           description: The payment is saved, now or by an earlier call. It settled or was rejected.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
+        "307": {$ref: "#/components/responses/Resend"}
         "409":
           description: |
             This call paid nothing and used up no ID. The reason is duplicate_id if the ID or the UETR
             belongs to a payment with other content, or future_date. With expired_date the status is
             unknown, because an earlier call may have made the payment. A return may also get
             return_exceeds_original, unknown_original or ambiguous_original.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
+        "412": {$ref: "#/components/responses/StaleFence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
     get:
@@ -56,14 +64,18 @@ paths:
         - name: uetr
           in: query
           schema: {$ref: "#/components/schemas/UETR"}
+        - $ref: "#/components/parameters/lookupFence"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The payment is saved.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/OrderedPayment"}
         "202": {$ref: "#/components/responses/Pending"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payment-batches:
     post:
@@ -76,6 +88,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
+        - $ref: "#/components/parameters/redirectFence"
         - $ref: "#/components/parameters/pinnedDay"
         - $ref: "#/components/parameters/batchSequence"
       requestBody:
@@ -95,6 +108,8 @@ paths:
       responses:
         "200":
           description: One outcome for each payment, in the same order.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema:
@@ -104,6 +119,8 @@ paths:
                   outcomes:
                     type: array
                     items: {$ref: "#/components/schemas/Outcome"}
+        "307": {$ref: "#/components/responses/Resend"}
+        "412": {$ref: "#/components/responses/StaleFence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payments/{id}:
@@ -111,17 +128,61 @@ paths:
       operationId: getPayment
       x-scope: read-own
       summary: Look up one of the member's payments
-      description: The code not_found means that the payment has not executed and is not pending, or that it had a date and has left the duplicate window.
       parameters:
         - $ref: "#/components/parameters/paymentID"
+        - $ref: "#/components/parameters/lookupFence"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: The payment is saved.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/OrderedPayment"}
         "202": {$ref: "#/components/responses/Pending"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payments/{id}/cancellation:
+    post:
+      operationId: cancelPayment
+      x-scope: pay
+      summary: Give up a payment, and get its final outcome
+      description: |
+        The body is the payment, return, funding or defunding as it was submitted. Unless that has executed, the
+        cancellation uses up its ID and UETR, and every later copy gets the same outcome. Cancelling a funding or
+        defunding needs the scope liquidity instead of pay.
+      parameters:
+        - $ref: "#/components/parameters/paymentID"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Payment"}
+      responses:
+        "200": {$ref: "#/components/responses/FinalOutcome"}
+        "409": {$ref: "#/components/responses/CancellationRefused"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cancellations:
+    post:
+      operationId: cancelPaymentByBody
+      x-scope: pay
+      summary: Give up a payment whose ID cannot be a segment of a path
+      description: |
+        This is cancelPayment for any ID. It also passes through proxies that normalize URLs.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Payment"}
+      responses:
+        "200": {$ref: "#/components/responses/FinalOutcome"}
+        "409": {$ref: "#/components/responses/CancellationRefused"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payments/{id}/receipt:
     get:
@@ -130,14 +191,18 @@ paths:
       summary: Get a proof of a payment's position and outcome
       parameters:
         - $ref: "#/components/parameters/paymentID"
+        - $ref: "#/components/parameters/lookupFence"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
           description: A document for `viewsync receipt verify`.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
         "202": {$ref: "#/components/responses/Pending"}
+        "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
   /v1/receipts/{position}:
     get:
@@ -155,6 +220,8 @@ paths:
       responses:
         "200":
           description: A document for `viewsync receipt verify`.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
@@ -182,11 +249,15 @@ paths:
       responses:
         "201":
           description: The account was opened.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
         "200":
           description: The member already owns the account.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
@@ -209,6 +280,8 @@ paths:
       responses:
         "200":
           description: The balance.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
@@ -218,7 +291,9 @@ paths:
       operationId: setAccountStatus
       x-scope: administer
       summary: Block, unblock or close one of the member's accounts
-      description: It fails with account_not_empty, account_closed or status_superseded, or as getAccount does.
+      description: |
+        It fails with account_not_empty, account_closed or status_superseded, or as getAccount does. Every change of
+        an account but the first needs Viewsync-Fence.
       parameters:
         - name: account
           in: path
@@ -229,8 +304,8 @@ paths:
         - name: Viewsync-Status-Sequence
           in: header
           description: |
-            Send 0 to get status_sequence, and then that value with every attempt of this change. From
-            protocol version 4 on, no copy of the change can then undo a later one.
+            Send 0 to get status_sequence, and then that value with every attempt of this change.
+            No copy of the change can then undo a later one.
           schema: {type: integer, format: int64, minimum: 0}
       requestBody:
         required: true
@@ -245,14 +320,19 @@ paths:
       responses:
         "200":
           description: The account has the status.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
         "202":
           description: Viewsync-Status-Sequence was 0, and nothing has changed.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Account"}
+        "412": {$ref: "#/components/responses/StaleFence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/liquidity:
@@ -264,6 +344,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
+        - $ref: "#/components/parameters/redirectFence"
       requestBody:
         required: true
         content:
@@ -272,14 +353,20 @@ paths:
       responses:
         "200":
           description: It is saved, now or by an earlier call. It settled or was rejected.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
+        "307": {$ref: "#/components/responses/Resend"}
         "409":
           description: This call moved no money and used up no ID, as in submitPayment.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
+        "412": {$ref: "#/components/responses/StaleFence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/business-day:
@@ -292,6 +379,8 @@ paths:
       responses:
         "200":
           description: The open day. Every earlier one has closed.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/CurrentDay"}
@@ -311,6 +400,8 @@ paths:
       responses:
         "200":
           description: A document for `viewsync day verify`.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/DayReport"}
@@ -339,6 +430,8 @@ paths:
       responses:
         "200":
           description: Not one JSON document, but one StreamEvent on each line.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/x-ndjson:
               schema: {type: string, format: binary}
@@ -364,6 +457,8 @@ paths:
       responses:
         "200":
           description: The page.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/StreamPage"}
@@ -397,6 +492,8 @@ paths:
       responses:
         "200":
           description: The statement, as docs/statements.md describes it.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             text/csv:
               schema: {type: string, format: binary}
@@ -412,6 +509,8 @@ paths:
       responses:
         "200":
           description: The status.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/GatewayStatus"}
@@ -424,6 +523,8 @@ paths:
       responses:
         "200":
           description: The metrics.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             text/plain:
               schema: {type: string}
@@ -447,6 +548,8 @@ paths:
       responses:
         "200":
           description: This document.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:
             application/yaml:
               schema: {type: object}
@@ -469,10 +572,19 @@ components:
       name: Viewsync-Fence
       in: header
       description: |
-        A fencing token, which keeps a late copy of this call from executing after a lookup has answered
-        not_found, or after another status change. Send 0.0 at first. If an error has this header, send
-        the call again at once with that value, and keep the value for later calls.
+        An optional fencing token, for a client that does not follow redirects. Send 0.0 at first. If an error
+        has this header, send the request again at once with that value, and keep the value for later requests.
       schema: {type: string, example: "0.0"}
+    redirectFence:
+      name: fence
+      in: query
+      description: Only the Location of a 307 sets it. Viewsync-Fence takes precedence.
+      schema: {type: integer, format: int64, minimum: 0}
+    lookupFence:
+      name: fence
+      in: query
+      description: With false the lookup records nothing, which suits polling. Its 404 then promises nothing.
+      schema: {type: boolean, default: true}
     pinnedDay:
       name: Viewsync-Business-Day
       in: header
@@ -484,7 +596,7 @@ components:
       description: |
         With Viewsync-Fence, send 0 in the first attempt of a batch. If an error has this header, copy it to the
         later attempts of that batch only. Its refused rows then stay refused.
-      schema: {type: string, maxLength: 3600}
+      schema: {type: string, example: "0"}
     paymentID:
       name: id
       in: path
@@ -515,19 +627,96 @@ components:
       in: query
       description: Selects the settled payments whose creditor this member owns.
       schema: {type: boolean, default: false}
+  headers:
+    GatewayStatus:
+      description: The HTTP status. If it is absent or differs, a proxy has written the response, and the outcome is unknown.
+      required: true
+      schema: {type: integer}
+    RetryAfter:
+      description: The delay before a retry, in seconds. It accompanies 429, 503 and 504.
+      schema: {type: integer}
+    Fence:
+      description: The value of the request header Viewsync-Fence for the resend, and for later requests.
+      schema: {type: string, pattern: '^0\.[0-9]+$', example: "0.57"}
+    BatchSequence:
+      description: The value of the request header Viewsync-Batch-Sequence for all later attempts of this batch.
+      schema: {type: string, example: "57"}
+    BusinessDay:
+      description: The value of the request header Viewsync-Business-Day for all later attempts of this batch.
+      schema: {type: string, format: date}
   responses:
     Pending:
       description: The gateway has accepted the payment and is waiting for the cluster.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Outcome"}
+    FinalOutcome:
+      description: The outcome that the payment already had, or the status rejected with the reason cancelled.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Outcome"}
+    CancellationRefused:
+      description: |
+        The payment itself is refused, as in submitPayment. No earlier request will execute it. With expired_date,
+        one may have.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Outcome"}
+    NotFound:
+      description: |
+        The payment has not executed, and no request that was sent before this lookup will execute it. A payment
+        with a date may also have left the duplicate window.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Resend:
+      description: |
+        The request has had no effect, because it may be older than a 404 or 409 for one of its identifiers. If it is
+        still intended, send it to Location. A request with Viewsync-Fence gets 412 instead.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+        Location:
+          description: The same path and query, with the parameter fence.
+          required: true
+          schema: {type: string, example: "/v1/payments?fence=57"}
+        Viewsync-Fence: {$ref: "#/components/headers/Fence"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    StaleFence:
+      description: The request has had no effect. If it is still intended, send it again with these headers.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+        Viewsync-Fence: {$ref: "#/components/headers/Fence"}
+        Viewsync-Batch-Sequence: {$ref: "#/components/headers/BatchSequence"}
+        Viewsync-Business-Day: {$ref: "#/components/headers/BusinessDay"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
     OutcomeUnknown:
-      description: The outcome is unknown; retry with the same ID.
+      description: The outcome is unknown; retry with the same ID, and with any of these headers that a 412 would have.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+        Viewsync-Fence: {$ref: "#/components/headers/Fence"}
+        Viewsync-Batch-Sequence: {$ref: "#/components/headers/BatchSequence"}
+        Viewsync-Business-Day: {$ref: "#/components/headers/BusinessDay"}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     Error:
       description: The request failed. Retry after 429 and 503.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -594,6 +783,7 @@ components:
         - duplicate_id
         - future_date
         - expired_date
+        - cancelled
     CreditorMember:
       description: The owner of the creditor of a settled payment, or of the debtor of a defunding.
       type: integer

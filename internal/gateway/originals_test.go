@@ -8,7 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/incomingindex"
+	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -39,9 +41,12 @@ func TestExpiredOriginalsNeedNoQueryForEachBlock(t *testing.T) {
 
 func TestInheritedOriginalNeedsNoBlockRead(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	original := selectPosition(cluster.startPayer().requireSettled(newPayment("inherited", "1")))
-	positions := []api.Position{{Sequence: original.Sequence, Index: *original.Index}}
-	owner := cluster.startGateway(2).gateway.server
+	payer := cluster.startPayer()
+	original := selectPosition(payer.requireSettled(newPayment("inherited", "1")))
+	cluster.directories[2].Settings.Gateway.DeferIncomingIndex = true
+	gateway := cluster.startGateway(2)
+	gateway.waitUntilReady()
+	owner := gateway.gateway.server
 
 	// The scripted cluster has one epoch, so only the reader in indexConfig knows of the removal of member 1.
 	genesis, indexConfig := owner.reader.GetEpochs().Latest(), owner.incoming.Config
@@ -50,34 +55,37 @@ func TestInheritedOriginalNeedsNoBlockRead(t *testing.T) {
 	next.Members[1].Role = protocol.RoleRetired
 	indexConfig.Directory, indexConfig.Reader = filepath.Join(t.TempDir(), "incoming"), query.NewReader(genesis, nil, 0)
 	removal := &protocol.Block{}
-	removal.Sequence, removal.Change = positions[0].Sequence, &protocol.EpochChange{Next: next}
+	removal.Sequence, removal.Change = original.Sequence, &protocol.EpochChange{Next: next}
 	indexConfig.Reader.AdoptEpochs(protocol.NewEpochs(genesis).Append(&protocol.EpochProof{Last: removal}))
-	call := &returnCall{server: &server{reader: owner.reader, incoming: owner.incoming, returnLimits: owner.returnLimits, predecessors: incomingindex.NewPredecessors(indexConfig)}}
-	require.NoError(t, call.predecessors.AddResult(payment.AppendResult(nil, payment.Result{CreditorMember: 1})))
-	index := call.predecessors.ListIndexes()[0]
-	index.Reader = owner.reader
+	resolverConfig := owner.returns.Config
+	resolverConfig.Predecessors = incomingindex.NewPredecessors(indexConfig)
+	resolver := returns.NewResolver(resolverConfig)
 
 	ctx, cancel := context.WithTimeout(t.Context(), maxTimeout)
 	defer cancel()
-	requireOriginal := func() {
+	requireState := func(returnID string, expected dispatch.State) {
 		t.Helper()
-		originals, err := call.readOriginals(ctx, positions, 0)
+		request := &payment.Return{ID: returnID, Amount: 1, Debtor: getAccountID(2), Original: payment.Selector{Sequence: uint64(original.Sequence), Index: *original.Index}}
+		outcomes, err := resolver.Execute(ctx, owner.elector.GetRoute().Term, &returns.Batch{
+			Payments: make([]api.Payment, 1), Returns: []*payment.Return{request}, Rows: []dispatch.Row{dispatch.NewUnresolvedReturn(request, payment.ReasonNone)},
+		}, &dispatch.Attempt{})
 		require.NoError(t, err)
-		require.Equal(t, originals[0].Payment.Transfer.ID, "inherited")
+		require.Equal(t, outcomes[0].State, expected)
 	}
-	requireOriginal() // An incomplete index does not delay the call.
+	// This read caches the position, which must not hide the payment after the reassignment.
+	requireState("before-reassignment", dispatch.StateRefused)
+	require.NoError(t, resolver.Predecessors.AddResult(payment.AppendResult(nil, payment.Result{CreditorMember: 1})))
+	index := resolver.Predecessors.ListIndexes()[0]
+	index.Reader = owner.reader
+	// An incomplete index does not delay the return of a payment that the member has received itself.
+	inherited := original
+	original = selectPosition(payer.requireSettled(api.Payment{ID: "own", Debtor: getAccountID(0), Creditor: getAccountID(2), Amount: "1"}))
+	requireState("with-incomplete-index", dispatch.StateExecuted)
+	original = inherited
 	runUntilStopped(t, func(ctx context.Context) { index.Run(ctx, func(error) {}) })
-	require.NoError(t, index.WaitUntilCovered(ctx, positions[0].Sequence))
+	require.NoError(t, index.WaitUntilCovered(ctx, original.Sequence))
 	cluster.pruneHistory()
-	requireOriginal()
-
-	// The first read has cached the position, which must not hide the payment after the reassignment.
-	selectors := []*payment.Selector{{Sequence: uint64(original.Sequence), Index: *original.Index}}
-	for _, predecessors := range [][]*incomingindex.Index{nil, {index}} {
-		originals, err := call.findOriginals(ctx, selectors, &ledgerView{sequence: original.Sequence, predecessors: predecessors})
-		require.NoError(t, err)
-		require.Equal(t, originals[0].Payment != nil, predecessors != nil)
-	}
+	requireState("without-history", dispatch.StateExecuted)
 }
 
 func TestRetryDoesNotReadTheBlockOfAnUnknownOriginalAgain(t *testing.T) {
@@ -110,14 +118,4 @@ func TestFailedBlockReadIsNotCached(t *testing.T) {
 	cluster.missingSequence.Store(0)
 	require.Equal(t, formatReasons(payee.submitPlainBatch(row)), "settled")
 	require.Equal(t, formatReasons(payee.submitPlainBatch(newReturn("second", "0.50", original))), "settled")
-}
-
-func TestPositionCacheIsBounded(t *testing.T) {
-	var cache positionCache
-	for index := range uint32(maxCachedPositions + 1) {
-		cache.addSummary(api.Position{Index: index}, positionSummary{})
-	}
-	_, isCached := cache.findSummary(api.Position{Index: maxCachedPositions})
-	require.Equal(t, isCached, true)
-	require.Equal(t, len(cache.summaries), maxCachedPositions)
 }

@@ -6,63 +6,108 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"strings"
 	"sync"
-	"time"
 
-	"mirova.example/viewsync/internal/gateway/outgoingindex"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
-func (s *server) submitPayment(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	return s.submitTransfer(ctx, writer, request, false)
+// transfers are the validated rows of one request.
+type transfers struct {
+	payments []api.Payment
+	rows     []dispatch.Row
+	// returns is nil unless a row is a return. It then has one element for each row.
+	returns []*payment.Return
+	isBatch bool
+	// releaseBudgets is set in a batch. It ends the charges for the size of the body.
+	releaseBudgets func()
 }
 
-func (s *server) moveLiquidity(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	return s.submitTransfer(ctx, writer, request, true)
-}
-
-// submission is a transfer on its way to an outcome.
-type submission struct {
-	// Return is nil unless the transfer is a return.
-	*payment.Return
-	// instruction stays nil if a return gets its outcome without one.
-	instruction []byte
-	outcome     submitter.Outcome
-	// conflict is the record with other content that held the ID of a return, or nil.
-	conflict *outgoingindex.Record
-	// mayBeForgotten means that the return may have settled under protocol version 2, and its record have expired.
-	mayBeForgotten bool
-	mark           rowMark
-}
-
-func (s *server) parseSubmission(submitted *api.Payment, isLiquidity bool) (parsed submission, err error) {
-	switch {
-	case submitted.IsLiquidity() != isLiquidity:
-		err = fmt.Errorf("purpose is %.40q; funding and defunding, and nothing else, go to %s", submitted.Purpose, api.LiquidityPath)
-	case submitted.IsReturn():
-		parsed.Return, err = submitted.ParseReturn(s.currency)
-	default:
-		parsed.instruction, err = submitted.EncodeInstruction(s.currency)
+// newRowError refuses the whole request for cause, which begins with the name of a field of the row at index.
+func (t *transfers) newRowError(index int, cause error) error {
+	if t.isBatch {
+		cause = fmt.Errorf("payments[%d].%w; no payment of the batch was sent", index, cause)
 	}
-	return parsed, err
+	return newInvalidError(cause)
 }
 
-func (s *server) submitTransfer(ctx context.Context, writer http.ResponseWriter, request *http.Request, isLiquidity bool) error {
-	var submitted api.Payment
-	if err := readBody(writer, request, maxBodySize, &submitted); err != nil {
+// parseRows sets rows and returns.
+func (t *transfers) parseRows(currency payment.Currency, isLiquidity bool) error {
+	t.rows = make([]dispatch.Row, len(t.payments))
+	for index := range t.payments {
+		if err := t.parseRow(index, currency, isLiquidity); err != nil {
+			return t.newRowError(index, err)
+		}
+	}
+	return nil
+}
+
+func (t *transfers) parseRow(index int, currency payment.Currency, isLiquidity bool) error {
+	submitted := &t.payments[index]
+	if submitted.IsLiquidity() != isLiquidity {
+		return fmt.Errorf("purpose is %.40q; funding and defunding, and nothing else, go to %s", submitted.Purpose, api.LiquidityPath)
+	}
+	if !submitted.IsReturn() {
+		instruction, err := submitted.EncodeInstruction(currency)
+		t.rows[index] = dispatch.NewRow(instruction)
 		return err
 	}
-	parsed, err := s.parseSubmission(&submitted, isLiquidity)
+	request, err := submitted.ParseReturn(currency)
 	if err != nil {
-		return newInvalidError(err)
+		return err
 	}
-	outcomes, err := s.executePayments(ctx, []api.Payment{submitted}, []submission{parsed}, maxBodySize)
+	if t.returns == nil {
+		t.returns = make([]*payment.Return, len(t.payments))
+	}
+	t.returns[index] = request
+	t.rows[index] = dispatch.NewUnresolvedReturn(request, payment.ReasonNone)
+	return nil
+}
+
+func (s *server) submitPayment(ctx context.Context, x *exchange) error {
+	return s.submitTransfer(ctx, x, false)
+}
+
+func (s *server) moveLiquidity(ctx context.Context, x *exchange) error {
+	return s.submitTransfer(ctx, x, true)
+}
+
+func (s *server) submitTransfer(ctx context.Context, x *exchange, isLiquidity bool) error {
+	submitted := &transfers{payments: make([]api.Payment, 1)}
+	if err := decodeBody(x.body, &submitted.payments[0]); err != nil {
+		return err
+	}
+	return s.executeSingle(ctx, x, submitted, isLiquidity)
+}
+
+func (s *server) cancelPayment(ctx context.Context, x *exchange) error {
+	var cancelled api.Payment
+	if err := decodeBody(x.body, &cancelled); err != nil {
+		return err
+	}
+	if pathID := getPathValue(x.request, "id"); pathID != "" && pathID != cancelled.ID {
+		return newInvalidError(fmt.Errorf("id is %.40q, expected %.40q as in the path", cancelled.ID, pathID))
+	}
+	scope := access.ScopePay
+	if cancelled.IsLiquidity() {
+		scope = access.ScopeLiquidity
+	}
+	if !x.hasScope(scope) {
+		return newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("the token lacks the scope %s, which this transfer needs", scope))
+	}
+	x.attempt.IsCancellation = true
+	return s.executeSingle(ctx, x, &transfers{payments: []api.Payment{cancelled}}, cancelled.IsLiquidity())
+}
+
+func (s *server) executeSingle(ctx context.Context, x *exchange, submitted *transfers, isLiquidity bool) error {
+	if err := submitted.parseRows(s.currency, isLiquidity); err != nil {
+		return err
+	}
+	outcomes, err := s.executeTransfers(ctx, x, submitted)
 	if err != nil {
 		return err
 	}
@@ -70,199 +115,120 @@ func (s *server) submitTransfer(ctx context.Context, writer http.ResponseWriter,
 	if outcomes[0].Position == nil {
 		status = http.StatusConflict
 	}
-	writeBody(writer, status, &outcomes[0])
+	writeBody(x.writer, status, &outcomes[0])
 	return nil
 }
 
-func (s *server) submitBatch(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	body := &budgetedBody{ReadCloser: request.Body, ctx: ctx, budget: s.batchBytes}
-	defer body.releaseBudget()
-	request.Body = body
-	uploadStart := time.Now()
-	encoded, err := receiveBody(writer, request, maxBatchBodySize)
-	if err != nil {
-		return err
-	}
-	// The upload has timeouts of its own, and may take longer than the caller's wait for the outcomes.
-	ctx, cancel := extendDeadline(ctx, request, time.Since(uploadStart)-body.waitDuration)
-	defer cancel()
-	bodySize := int64(len(encoded))
+func (s *server) submitBatch(ctx context.Context, x *exchange) error {
+	bodySize := int64(len(x.body))
 	if s.decodedBytes.Acquire(ctx, bodySize) != nil {
-		return newOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
+		return api.NewOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
 	}
 	releaseDecodedBytes := sync.OnceFunc(func() { s.decodedBytes.Release(bodySize) })
 	defer releaseDecodedBytes()
 	const smallPaymentSize = 160
-	batch := api.Batch{Payments: make(api.PaymentList, 0, min(len(encoded)/smallPaymentSize, api.MaxBatchPayments))}
-	if err := decodeBody(encoded, &batch); err != nil {
+	batch := api.Batch{Payments: make(api.PaymentList, 0, min(len(x.body)/smallPaymentSize, api.MaxBatchPayments))}
+	if err := decodeBody(x.body, &batch); err != nil {
 		return err
 	}
 	if len(batch.Payments) == 0 {
 		return newInvalidError(errors.New("payments is empty"))
 	}
-	submissions := make([]submission, len(batch.Payments))
-	for index := range batch.Payments {
-		parsed, err := s.parseSubmission(&batch.Payments[index], false)
-		if err != nil {
-			return newInvalidError(fmt.Errorf("payments[%d].%w; no payment of the batch was sent", index, err))
-		}
-		submissions[index] = parsed
-	}
-	// A batch with returns may wait for history, so it moves to their budget.
-	if hasReturns(submissions) {
+	submitted := &transfers{payments: batch.Payments, isBatch: true, releaseBudgets: func() {
 		releaseDecodedBytes()
-		body.releaseBudget()
+		x.releaseBody()
+	}}
+	if err := submitted.parseRows(s.currency, false); err != nil {
+		return err
 	}
-	outcomes, err := s.executePayments(ctx, batch.Payments, submissions, bodySize)
+	outcomes, err := s.executeTransfers(ctx, x, submitted)
 	if err != nil {
 		return err
 	}
-	writeBody(writer, http.StatusOK, &api.BatchOutcome{Outcomes: outcomes})
+	writeBody(x.writer, http.StatusOK, &api.BatchOutcome{Outcomes: outcomes})
 	return nil
 }
 
-func newOverloadedError(cause error) error {
-	return newError(http.StatusServiceUnavailable, api.CodeOverloaded, fmt.Sprintf("this request was not accepted; retry later: %v", cause))
-}
-
-func newOutcomeUnknownError(cause error) error {
-	return newError(http.StatusGatewayTimeout, api.CodeOutcomeUnknown, fmt.Sprintf("outcome unknown; retry with the same ID (%v)", cause))
-}
-
-// executeInstructions is for instructions that may change state, so a timeout leaves the outcome unknown.
-func (s *server) executeInstructions(ctx context.Context, instructions [][]byte) ([]submitter.Outcome, error) {
-	outcomes, err := s.submitter.Submit(ctx, instructions)
-	if err != nil {
-		return nil, convertSubmitError(err)
+func (s *server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
+	if err := s.checkNewIDs(ctx, x, submitted); err != nil {
+		return nil, err
 	}
-	return outcomes, nil
-}
-
-func convertSubmitError(err error) error {
-	if errors.Is(err, submitter.ErrOverloaded) {
-		return newOverloadedError(err)
-	}
-	if _, isFenced := errors.AsType[*submitter.FencedError](err); !isFenced && !errors.Is(err, submitter.ErrCannotSign) && !errors.Is(err, submitter.ErrCallerRevoked) {
-		return newOutcomeUnknownError(err)
-	}
-	return err
-}
-
-// selectExecutable returns the submissions that have an instruction and no refusal, and those instructions.
-func selectExecutable(submissions []submission) ([]*submission, [][]byte) {
-	rows, instructions := make([]*submission, 0, len(submissions)), make([][]byte, 0, len(submissions))
-	for index := range submissions {
-		if row := &submissions[index]; row.instruction != nil && row.outcome.State != submitter.StateRefused {
-			rows, instructions = append(rows, row), append(instructions, row.instruction)
-		}
-	}
-	return rows, instructions
-}
-
-// executeSubmissions sets the outcome of each submission that selectExecutable returns.
-func (s *server) executeSubmissions(ctx context.Context, submissions []submission) error {
-	rows, instructions := selectExecutable(submissions)
-	answers, err := s.executeInstructions(ctx, instructions)
-	for index, answer := range answers {
-		rows[index].outcome = answer
-	}
-	return err
-}
-
-func hasReturns(submissions []submission) bool {
-	return slices.ContainsFunc(submissions, func(current submission) bool { return current.Return != nil })
-}
-
-// executePayments executes submissions, which were parsed from payments, in a body of at most bodySize bytes.
-func (s *server) executePayments(ctx context.Context, payments []api.Payment, submissions []submission, bodySize int64) (_ []api.Outcome, err error) {
-	if hasReturns(submissions) {
-		defer s.resolvingCalls.addCall(payments)()
-	}
-	if err = s.executeBatch(ctx, payments, submissions, bodySize); err == nil {
-		err = s.fenceRefusals(ctx, payments, submissions)
-	} else if fenced, isFenced := errors.AsType[*submitter.FencedError](err); isFenced && fenced.IsResendRequest {
-		err = cmp.Or(s.fenceEarlierAttempts(ctx, payments, submissions), err)
-	}
+	results, err := s.dispatchTransfers(ctx, x, submitted)
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]api.Outcome, len(payments))
-	for index := range outcomes {
-		outcome, answer := &outcomes[index], &submissions[index].outcome
-		outcome.ID, outcome.Repeated = payments[index].ID, answer.State == submitter.StateRepeated && submissions[index].mark != markFirstReport
-		if answer.State == submitter.StateRefused {
-			if outcome.Result = (api.Result{Status: answer.Reason.Status(), Reason: answer.Reason.String()}); submissions[index].mayBeForgotten {
-				outcome.Status = api.StatusUnknown
-			}
-			continue
-		}
-		record := answer.Record
-		outcome.Position, outcome.Time = &api.Position{Sequence: record.Sequence, Index: record.Index}, protocol.Timestamp(record.Time).ToTime()
-		if outcome.Result, err = api.DecodeResult(record.Result); err != nil {
-			return nil, err
-		}
+	outcomes := make([]api.Outcome, len(results))
+	for index := range results {
+		outcomes[index] = newOutcome(submitted.payments[index].ID, &results[index])
 	}
 	s.metrics.countOutcomes(outcomes)
 	return outcomes, nil
 }
 
-// parseIdentifier returns the payment ID in the path, or the payment ID or UETR in the query.
-func parseIdentifier(request *http.Request) (submitter.Identifier, error) {
-	parameters := request.URL.Query()
-	paymentID, uetr := cmp.Or(getPathValue(request, "id"), parameters.Get("id")), strings.ToLower(parameters.Get("uetr"))
-	switch {
-	case (paymentID == "") == (uetr == ""):
-		return submitter.Identifier{}, errors.New("expected exactly one of the query parameters id and uetr")
-	case uetr != "":
-		return submitter.Identifier{Text: uetr, IsUETR: true}, payment.ValidateUETR(uetr)
+// checkNewIDs applies payment.ValidateNewPaymentID to each ID, unless an earlier release has saved it in exactly that spelling.
+func (s *server) checkNewIDs(ctx context.Context, x *exchange, submitted *transfers) error {
+	for index := range submitted.payments {
+		paymentID := submitted.payments[index].ID
+		violation := payment.ValidateNewPaymentID(paymentID)
+		if violation == nil {
+			continue
+		}
+		term, err := s.waitForTerm(ctx, x)
+		if err != nil {
+			return err
+		}
+		holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
+		if err != nil {
+			return err
+		}
+		if holders[0] == nil || dispatch.DecodeTransfer(holders[0]).ID != paymentID {
+			// A superseded term may lack the payment.
+			return cmp.Or(term.Confirm(ctx), submitted.newRowError(index, violation))
+		}
 	}
-	return submitter.Identifier{Text: paymentID}, payment.ValidatePaymentID(paymentID)
-}
-
-// servePayment looks up the payment that request names, and answers with what describe makes of it.
-func (s *server) servePayment(
-	ctx context.Context, writer http.ResponseWriter, request *http.Request,
-	describe func(*query.Entry, *api.OrderedPayment) (any, error),
-) error {
-	identifier, err := parseIdentifier(request)
-	if err != nil {
-		return newInvalidError(err)
-	}
-	found, err := s.lookUpPayment(ctx, identifier)
-	switch {
-	case err != nil:
-		return err
-	case found.State == submitter.StatePending:
-		writeBody(writer, http.StatusAccepted, &api.Outcome{ID: found.PendingID, Result: api.Result{Status: api.StatusPending}})
-		return nil
-	case found.State == submitter.StateAbsent && identifier.IsUETR && s.committee.Version == protocol.Version1:
-		return newError(http.StatusNotFound, api.CodeNotFound, "no recorded or pending payment has this UETR, but one may have executed: "+
-			"protocol version 1, in which this cluster began, stored a UETR only if it was the payment's ID, and a dated payment leaves "+
-			"the duplicate window; look the payment up by its ID, which is its TxId in pacs.008")
-	case found.State == submitter.StateAbsent:
-		return newError(http.StatusNotFound, api.CodeNotFound,
-			"no payment with this identifier has executed or is pending, unless it had a date and executed before the duplicate window")
-	}
-	record := found.Record
-	entry := &query.Entry{
-		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time),
-		Member: s.member, Instruction: record.Instruction, Result: record.Result,
-	}
-	ordered, err := api.DecodeEntry(entry, s.currency)
-	if err != nil {
-		return err
-	}
-	body, err := describe(entry, ordered)
-	if err != nil {
-		return err
-	}
-	writeBody(writer, http.StatusOK, body)
 	return nil
 }
 
-func (s *server) getPayment(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
-	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
-		return err
+func (s *server) dispatchTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]dispatch.Outcome, error) {
+	if x.route.Term == nil {
+		if known := s.elector.FindKnownOutcomes(ctx, submitted.rows); known != nil {
+			if err := s.elector.WaitForRevocations(ctx); err != nil {
+				return nil, dispatch.MarkUnknown(err)
+			}
+			return known, x.attempt.VerifyCaller(ctx)
+		}
 	}
-	return s.servePayment(ctx, writer, request, func(_ *query.Entry, ordered *api.OrderedPayment) (any, error) { return ordered, nil })
+	term, err := s.waitForTerm(ctx, x)
+	if err != nil && ctx.Err() != nil {
+		// Without a payer, nothing is known of an earlier request with the same IDs.
+		return nil, dispatch.MarkUnknown(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if submitted.returns == nil {
+		return term.Submit(ctx, submitted.rows, &x.attempt)
+	}
+	// A batch with returns may wait for history, so it moves to their budget.
+	if submitted.isBatch {
+		submitted.releaseBudgets()
+	}
+	batch := &returns.Batch{Payments: submitted.payments, Returns: submitted.returns, Rows: submitted.rows, BodySize: int64(len(x.body))}
+	return s.returns.Execute(ctx, term, batch, &x.attempt)
+}
+
+func newOutcome(paymentID string, result *dispatch.Outcome) api.Outcome {
+	outcome := api.Outcome{ID: paymentID, Repeated: result.State == dispatch.StateRepeated}
+	if result.State == dispatch.StateRefused {
+		outcome.Result = api.Result{Status: result.Reason.Status(), Reason: result.Reason.String()}
+		if result.MayHaveExpired {
+			outcome.Status = api.StatusUnknown
+		}
+		return outcome
+	}
+	record := result.Record
+	outcome.Position = &api.Position{Sequence: record.Sequence, Index: record.Index}
+	outcome.Time = protocol.Timestamp(record.Time).ToTime()
+	outcome.Result, _ = api.DecodeOutcome(record.Instruction, record.Result) // It was decoded before it was stored or resolved.
+	return outcome
 }

@@ -6,27 +6,31 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/receipt"
 	"mirova.example/viewsync/internal/query"
 )
 
+// receiptBlockTimeout bounds the time for which an unavailable block holds a worker.
+const receiptBlockTimeout = 10 * time.Second
+
 // admitReceiptCall takes one of receiptCalls, which the caller must release unless there is an error.
 func (s *server) admitReceiptCall(ctx context.Context) error {
 	err := waitForRateLimit(ctx, s.receiptLimit)
 	if err == nil && !s.receiptCalls.TryAcquire(1) {
-		return newOverloadedError(errors.New("too many calls for receipts are in progress"))
+		return api.NewOverloadedError(errors.New("too many calls for receipts are in progress"))
 	}
 	return err
 }
 
-func (s *server) getReceipt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *server) getReceipt(ctx context.Context, x *exchange) error {
 	if err := s.admitReceiptCall(ctx); err != nil {
 		return err
 	}
 	defer s.receiptCalls.Release(1)
-	return s.servePayment(ctx, writer, request, func(entry *query.Entry, ordered *api.OrderedPayment) (any, error) {
+	return s.servePayment(ctx, x, func(entry *query.Entry, ordered *api.OrderedPayment) (any, error) {
 		return s.issueReceipt(ctx, entry, ordered)
 	})
 }
@@ -57,13 +61,13 @@ func (s *server) getReceiptAt(ctx context.Context, writer http.ResponseWriter, r
 
 // readPaymentAt returns no payment if position is not in the order, or holds another kind of instruction.
 func (s *server) readPaymentAt(ctx context.Context, position api.Position) (*query.Entry, *api.OrderedPayment, error) {
-	barrier, err := s.readBalance(ctx, barrierAccountID)
-	if err != nil || position.Sequence > barrier.Sequence {
+	head, err := s.orderBarrier(ctx)
+	if err != nil || position.Sequence > head {
 		return nil, nil, err
 	}
 	var entry *query.Entry
-	err = s.receiptWorkers.runTask(ctx, func() error {
-		ctx, cancel := context.WithTimeout(ctx, blockTimeout)
+	err = s.receiptWorkers.RunTask(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, receiptBlockTimeout)
 		defer cancel()
 		entries, _, err := s.reader.ReadEntries(ctx, position.Sequence, position.Sequence)
 		if uint64(position.Index) < uint64(len(entries)) {

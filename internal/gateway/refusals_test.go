@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -72,11 +71,11 @@ func TestAutomaticRetryDoesNotReturnTheSuccessorOfAnExceededOriginal(t *testing.
 		sender.requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(2), Creditor: getAccountID(0), Amount: "2"})
 	})
 	rows := []api.Payment{newReturn("first", "2", api.Original{ID: "shared"}), newPayment("second", "1")}
-	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "unknown_original settled")
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "return_exceeds_original settled")
 	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled")
 }
 
-func TestMarksOfALaterSegmentDoNotMakeEarlierRowsRepeated(t *testing.T) {
+func TestRefusalsOfALaterSegmentDoNotMakeEarlierRowsRepeated(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cluster.startGateway(1).requireSettled(newIncomingPayment("shared", 1))
 	payer := cluster.startPayer()
@@ -88,22 +87,12 @@ func TestMarksOfALaterSegmentDoNotMakeEarlierRowsRepeated(t *testing.T) {
 	}
 }
 
-func TestMarksOfTheLargestBatchPassNginx(t *testing.T) {
+func TestLargestBatchOfRefusalsPassesNginx(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cluster.startPayer().requireSettled(cluster.newDatedRow("used", "7", 0))
 	rows := append(slices.Repeat([]api.Payment{newPayment("used", "1")}, api.MaxBatchPayments-2), cluster.newDatedRow("early", "1", 1), newPayment("last", "1"))
 	outcomes := cluster.submitWithRetries(cluster.startNginx("http://"+cluster.directories[0].Settings.Listen.Gateway, "client_max_body_size 16m;"), rows...)
 	require.Equal(t, formatReasons(outcomes[len(rows)-3:]), "duplicate_id future_date settled")
-}
-
-func TestInvalidRowMarksAreRefused(t *testing.T) {
-	for value, isValid := range map[string]bool{
-		"0": true, "7.AQ": true, "7.!": false, ".AQ": false, "7." + strings.Repeat("A", 4000): false,
-		"7..EA": true, "7.AQ.EA": true, "7..!": false, "7.." + strings.Repeat("B", 200): false,
-	} {
-		_, _, err := parseOrigin(&http.Request{Header: http.Header{api.BatchSequenceHeader: {value}}})
-		require.Equal(t, err == nil, isValid)
-	}
 }
 
 func TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder(t *testing.T) {
@@ -112,7 +101,8 @@ func TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder(t *tes
 	proxyURL := cluster.startAnswerLosingProxy(func() { cluster.advanceDays(windowDays + 1) })
 	outcomes := cluster.submitWithRetries(proxyURL, cluster.newDatedRow("p", "7", 0), newPayment("p", "1"), newPayment("last", "1"))
 	require.Equal(t, outcomes[2].Repeated, true)
-	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[1].Reason, "duplicate_id") })
+	require.Equal(t, outcomes[1].Reason, "duplicate_id")
+	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, newPayment("p", "1"), newPayment("last", "1"))), "settled settled")
 }
 
 // sendBatchAttempt copies the fencing token and the pin of the answer to header.
@@ -134,28 +124,30 @@ func (c *caller) sendBatchAttempt(header http.Header, rows ...api.Payment) (stat
 	return response.StatusCode
 }
 
-func TestLateCopyOfAnAttemptWithoutThePinOrMarksIsRefused(t *testing.T) {
+func TestLateCopyOfAnAttemptWithoutThePinIsRefused(t *testing.T) {
 	for _, reason := range []string{"duplicate_id", "future_date", "unknown_original"} {
 		t.Run(reason, func(t *testing.T) {
 			cluster := newScriptedCluster(t)
 			payer, header := cluster.startPayer(), http.Header{api.FenceHeader: {"0.0"}, api.BatchSequenceHeader: {"0"}}
 			payer.requireSettled(cluster.newDatedRow("holder", "7", 0))
 			cluster.advanceDays(windowDays)
+			payer.waitUntilReady()
 			require.Equal(t, payer.sendBatchAttempt(header, newPayment("unused", "1")), http.StatusPreconditionFailed)
 			rows := []api.Payment{map[string]api.Payment{
 				"duplicate_id": newPayment("holder", "1"), "future_date": cluster.newDatedRow("first", "1", 1),
 				"unknown_original": newReturn("first", "1", api.Original{ID: "original"}),
 			}[reason], newPayment("last", "1")}
+			header.Set(api.BatchSequenceHeader, "0")
+			header.Del(api.BusinessDayHeader)
 			lateHeader := header.Clone()
 			require.Equal(t, payer.sendBatchAttempt(header, rows...), http.StatusPreconditionFailed)
-			// This is the effect of a resend that times out.
-			payer.requireSettled(rows[1])
+			require.Equal(t, payer.sendBatchAttempt(header, rows...), http.StatusOK)
 			cluster.advanceDays(1)
 			payer.requireSettled(newOwnPayment("original"))
 			require.Equal(t, payer.sendBatchAttempt(lateHeader, rows...), http.StatusPreconditionFailed)
 			payer.sendBatchAttempt(header, rows...)
 			require.Equal(t, payer.sendBatchAttempt(header, rows...), http.StatusOK)
-			require.Equal(t, formatReasons(payer.submitPlainBatch(rows...)), "settled settled")
+			payer.requireOutcomes("settled repeated", rows...)
 		})
 	}
 }

@@ -17,7 +17,7 @@ const removalCheckInterval = 250 * time.Millisecond
 // checkRemovalAtStart returns config.ErrMemberRemoved if the gateway learns of its member's removal before it has first
 // caught up. Replicas refuse a retired client key, so a gateway that has caught up started before the removal.
 func (s *server) checkRemovalAtStart(ctx context.Context) error {
-	for wait.Sleep(ctx, removalCheckInterval) == nil && !s.submitter.HasCaughtUp() {
+	for wait.Sleep(ctx, removalCheckInterval) == nil && !s.elector.HasCaughtUp() {
 		if !s.client.GetEpochs().Latest().IsActive(s.member) {
 			return fmt.Errorf("member %d: %w", s.member, config.ErrMemberRemoved)
 		}

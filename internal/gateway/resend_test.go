@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -155,36 +156,34 @@ func TestAutomaticRetryAfterTheExpiryOfAnAmbiguousOriginalKeepsTheBatchInOrder(t
 }
 
 func TestRetryAfterACloseDoesNotShareAnEarlierFutureDate(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	payer, row := cluster.startPayer(), cluster.newDatedRow("p", "1", 1)
-	cluster.treatPayments(executeWithoutReply)
-	for _, dayCount := range []int{1, 0, 0} {
-		payer.requireError(http.MethodPost, "/v1/payments?timeout_ms=300", row, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
-		cluster.waitForRequests(1)
-		cluster.advanceDays(dayCount)
+	for name, action := range map[string]delivery{"executed": executeWithoutReply, "withheld": withhold} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			payer, row := cluster.startPayer(), cluster.newDatedRow("p", "1", 1)
+			var hasSentRecord atomic.Bool
+			cluster.setScript(func(request *protocol.Request) delivery {
+				if !hasInstruction(request, payment.KindRefusal) {
+					return executeAndReply
+				}
+				hasSentRecord.Store(true)
+				return action
+			})
+			for _, dayCount := range []int{1, 0} {
+				payer.requireError(http.MethodPost, "/v1/payments?timeout_ms=300", row, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
+				require.WaitUntil(t, time.Minute, "the refusal is sent", hasSentRecord.Load)
+				cluster.advanceDays(dayCount)
+			}
+			responses := make(chan []api.Outcome, 1)
+			go func() {
+				defer close(responses)
+				responses <- payer.submitPlainBatch(newPayment("other", "1"), row)
+			}()
+			cluster.setScript(nil)
+			cluster.replayRequests()
+			outcomes := <-responses
+			require.Equal(t, formatReasons(outcomes), "settled settled")
+			require.Equal(t, outcomes[1].Repeated, false)
+			cluster.requireTotalPaid(200)
+		})
 	}
-	cluster.setScript(nil)
-	cluster.replayRequests()
-	require.WaitUntil(t, time.Minute, "the payment is resolved", func() bool { return payer.getStatusCode(http.MethodGet, "/v1/payments/p") != http.StatusAccepted })
-	cluster.requireTotalPaid(100)
-}
-
-func TestRetryOfAFutureDatedPaymentReportsItsExecutionAfterTheClose(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	payer, row := cluster.startPayer(), cluster.newDatedRow("p", "1", 1)
-	cluster.treatPayments(withhold)
-	payer.requireError(http.MethodPost, "/v1/payments?timeout_ms=300", row, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
-	cluster.waitForRequests(1)
-	answers := make(chan []api.Outcome, 1)
-	go func() {
-		defer close(answers)
-		answers <- payer.submitPlainBatch(append(newPayments("other", 10), row)...)
-	}()
-	require.WaitUntil(t, time.Minute, "the retry is accepted", func() bool { return payer.getStatus().UnresolvedCount > 10 })
-	cluster.advanceDays(1)
-	cluster.setScript(nil)
-	cluster.replayRequests()
-	outcomes := <-answers
-	require.Equal(t, formatReasons(outcomes[9:]), "settled settled")
-	require.Equal(t, outcomes[10].Repeated, false)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/knownbug"
@@ -96,17 +97,46 @@ func newScriptedClusterOfVersion(t *testing.T, version protocol.Version) *script
 	return startScriptedClusterOfVersion(t, version, nil)
 }
 
+// executeAsEarlierGateway claims the paying session of member and executes transfer, under any protocol version.
+func (c *scriptedCluster) executeAsEarlierGateway(member int, transfer payment.Transfer) *payment.SettledPayment {
+	direct, err := client.Open(c.directories[member].Path)
+	require.NoError(c.t, err)
+	defer direct.Close()
+	reply, err := direct.Submit(c.t.Context(), payment.AppendReadPayer(nil))
+	require.NoError(c.t, err)
+	payer, err := payment.DecodeResult(reply.Results[0])
+	require.NoError(c.t, err)
+	instruction, err := payment.AppendTransfer(nil, transfer)
+	require.NoError(c.t, err)
+	reply, err = direct.Submit(c.t.Context(), payment.AppendClaim(nil, payer.Generation, nil), instruction)
+	require.NoError(c.t, err)
+	result, err := payment.DecodeResult(reply.Results[1])
+	require.NoError(c.t, err)
+	require.Equal(c.t, result.Reason, payment.ReasonNone)
+	return &payment.SettledPayment{Sequence: reply.Sequence, Index: uint32(reply.Index + 1), Member: member, Day: payer.Today, Transfer: transfer}
+}
+
+// receiveInVersion2 executes a payment with the ID p and the end-to-end ID e, from member 1 to member 0.
+func (c *scriptedCluster) receiveInVersion2() *payment.SettledPayment {
+	return c.executeAsEarlierGateway(1, payment.Transfer{ID: "p", EndToEndID: "e", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: 1000})
+}
+
+// returnInVersion2Form executes what a gateway of protocol version 2 has signed for submitted, a return of member 0.
+func (c *scriptedCluster) returnInVersion2Form(submitted api.Payment, original *payment.SettledPayment) (sequence uint64) {
+	request, err := submitted.ParseReturn(modelCurrency)
+	require.NoError(c.t, err)
+	return c.executeAsEarlierGateway(0, request.NewVersion2Transfer(original)).Sequence
+}
+
 func TestReturnOfVersion2IsRepeatedInTheWindowAndNeverRejectedAfterIt(t *testing.T) {
 	cluster := newScriptedClusterOfVersion(t, protocol.Version2)
-	payee, paid := cluster.startGateway(0), newIncomingPayment("p", 1)
-	paid.EndToEndID = "e"
-	byPosition := selectPosition(cluster.startGateway(1).requireSettled(paid))
+	paid := cluster.receiveInVersion2()
+	byPosition := selectPosition(api.Position{Sequence: protocol.Sequence(paid.Sequence), Index: paid.Index})
 	first, second := newReturn("a", "1", api.Original{EndToEndID: "e"}), newReturn("b", "1", byPosition)
-	payee.requireOutcomes("settled settled", first, second)
-	// Gateways of version 2 take the transfer for a repeat only if it is the one that they would sign.
-	recorded := callEndpoint[api.OrderedPayment](payee, http.MethodGet, "/v1/payments/a", nil, http.StatusOK)
-	require.Equal(t, recorded.Date+recorded.InstructionID+recorded.EndToEndID, cluster.chain.GetTime().Format(time.DateOnly))
-	cluster.chain.ActivateVersion(protocol.Version3)
+	cluster.returnInVersion2Form(first, paid)
+	cluster.returnInVersion2Form(second, paid)
+	cluster.chain.ActivateVersion(protocol.Version4)
+	payee := cluster.startGateway(0)
 	payee.requireOutcomes("repeated repeated repeated duplicate_id", first, second,
 		newReturn("a", "1", api.Original{InstructionID: "p", Reference: "ignored"}), newReturn("a", "1", api.Original{ID: "q"}))
 	cluster.advanceDays(windowDays + 1)
@@ -120,22 +150,20 @@ func TestReturnOfVersion2IsRepeatedInTheWindowAndNeverRejectedAfterIt(t *testing
 }
 
 func TestResentReturnOfVersion2NeverPaysBackALaterPayment(t *testing.T) {
-	for _, version := range []protocol.Version{protocol.Version2, protocol.MaxVersion} {
+	for _, version := range []protocol.Version{protocol.Version4, protocol.MaxVersion} {
 		t.Run(fmt.Sprint("under version ", version), func(t *testing.T) {
 			cluster := newScriptedClusterOfVersion(t, protocol.Version2)
-			payee, submitted := cluster.startGateway(0), newReturn("a", "1", api.Original{ID: "p"})
-			cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
-			position := payee.requireSettled(submitted)
-			if version != protocol.Version2 {
-				cluster.chain.ActivateVersion(version)
-			}
+			submitted := newReturn("a", "1", api.Original{ID: "p"})
+			sequence := cluster.returnInVersion2Form(submitted, cluster.receiveInVersion2())
+			cluster.chain.ActivateVersion(version)
+			payee := cluster.startGateway(0)
 			cluster.advanceDays(windowDays + 1)
 			later := cluster.startGateway(2).requireSettled(newIncomingPayment("p", 2))
 			payee.waitUntilReady()
 			dated := newReturn("dated", "1", *submitted.Original)
 			dated.Date = cluster.chain.GetTime().Format(time.DateOnly)
 			payee.requireOutcomes("settled", dated)
-			cluster.missingSequence.Store(uint64(position.Sequence))
+			cluster.missingSequence.Store(sequence)
 			payee.requireError(http.MethodPost, "/v1/payments?timeout_ms=2000", submitted, http.StatusServiceUnavailable, api.CodeUnavailable, "returns of protocol version 2")
 			payee.requireOutcomes("settled", newReturn("by-position", "1", selectPosition(later)))
 			response := payee.sendRequest(http.MethodPost, "/v1/payments?timeout_ms=2000", newReturn("offline", "1", *submitted.Original))
@@ -149,20 +177,15 @@ func TestResentReturnOfVersion2NeverPaysBackALaterPayment(t *testing.T) {
 	}
 }
 
-// A gateway of protocol version 2 signs its own form of a return under any version.
+// A gateway of protocol version 2 has signed its own form of a return under any version.
 func TestReturnOfAnEarlierGatewayNeverPaysBackALaterPayment(t *testing.T) {
 	for version, expected := range map[protocol.Version]string{protocol.Version3: "expired_date", protocol.Version4: "repeated"} {
 		t.Run(fmt.Sprint("under version ", version), func(t *testing.T) {
 			cluster := newScriptedClusterOfVersion(t, protocol.Version2)
 			cluster.chain.ActivateVersion(version)
-			payee, position := cluster.startPayer(), cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
-			instruction, err := payment.AppendTransfer(nil, (&payment.Return{ID: "a", Amount: 100}).NewVersion2Transfer(&payment.SettledPayment{
-				Sequence: uint64(position.Sequence), Index: position.Index, Member: 1, Day: payment.GetDate(cluster.chain.GetTime()),
-				Transfer: payment.Transfer{ID: "p", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: 1000},
-			}))
-			require.NoError(t, err)
-			_, err = payee.gateway.server.submitter.Submit(t.Context(), [][]byte{instruction})
-			require.NoError(t, err)
+			cluster.returnInVersion2Form(api.Payment{Purpose: "return", ID: "a", Amount: "1", Original: &api.Original{ID: "p"}}, cluster.receiveInVersion2())
+			cluster.chain.ActivateVersion(protocol.MaxVersion)
+			payee := cluster.startPayer()
 			cluster.advanceDays(windowDays + 1)
 			cluster.startGateway(2).requireSettled(newIncomingPayment("p", 2))
 			payee.waitUntilReady()

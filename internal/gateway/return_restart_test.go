@@ -13,17 +13,17 @@ import (
 
 func TestReturnsOfVersion2AreReadFromHistoryOnlyOnce(t *testing.T) {
 	cluster, original := newScriptedClusterOfVersion(t, protocol.Version2), api.Original{ID: "p"}
-	payee, resent := cluster.startGateway(0), newReturn("a", "1", original)
-	cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
-	position := payee.requireSettled(resent)
+	resent := newReturn("a", "1", original)
+	sequence := cluster.returnInVersion2Form(resent, cluster.receiveInVersion2())
 	cluster.chain.ActivateVersion(protocol.MaxVersion)
+	payee := cluster.startGateway(0)
 	cluster.advanceDays(windowDays + 1)
 	cluster.startGateway(2).requireSettled(newIncomingPayment("p", 2))
 	payee.waitUntilReady()
 	payee.requireOutcomes("settled", newReturn("online", "1", original))
 	payee.stop()
 
-	cluster.missingSequence.Store(uint64(position.Sequence))
+	cluster.missingSequence.Store(sequence)
 	payee = cluster.startPayer()
 	payee.requireOutcomes("settled", newReturn("offline", "1", original))
 	outcome := payee.submitBatch(resent)[0]

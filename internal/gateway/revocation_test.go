@@ -22,7 +22,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -195,7 +195,7 @@ func TestRevocationReachesAnIdleGatewayAfterAPartition(t *testing.T) {
 	isHealed.Store(true)
 	first.revokeToken(access.ScopePay)
 	second.waitUntilRefused()
-	require.WaitUntil(t, 20*time.Second, "the gateway is a standby", func() bool { return second.getStatus().Role == submitter.RoleStandby })
+	require.WaitUntil(t, 20*time.Second, "the gateway is a standby", func() bool { return second.getStatus().Role == election.RoleStandby })
 	require.Equal(t, second.getStatus().ClaimCount, 0)
 }
 
@@ -214,7 +214,7 @@ func TestStartingGatewayLearnsOfRevocationsBeforeItAnswers(t *testing.T) {
 	revoked.token = first.token
 	repeat := revoked.sendRequest(http.MethodPost, "/v1/payments?timeout_ms=700", known)
 	require.NoError(t, repeat.Body.Close())
-	if status := revoked.getStatusCode(http.MethodGet, "/openapi.yaml?timeout_ms=1"); time.Since(startTime) < submitter.DiscoveryTimeout {
+	if status := revoked.getStatusCode(http.MethodGet, "/openapi.yaml?timeout_ms=1"); time.Since(startTime) < election.DiscoveryTimeout {
 		require.Equal(t, repeat.StatusCode, http.StatusGatewayTimeout)
 		require.Equal(t, status, http.StatusServiceUnavailable)
 	}
@@ -223,6 +223,17 @@ func TestStartingGatewayLearnsOfRevocationsBeforeItAnswers(t *testing.T) {
 	cluster.setScript(nil)
 	cluster.releaseWithheld()
 	revoked.waitUntilRefused()
+}
+
+// isDisconnected reports whether connection has been closed or reset, even if input is still unread.
+func isDisconnected(connection *net.TCPConn) bool {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return true
+	}
+	var peerError error
+	err = raw.Control(func(descriptor uintptr) { _, peerError = syscall.Getpeername(int(descriptor)) })
+	return err != nil || peerError != nil
 }
 
 func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
@@ -240,8 +251,8 @@ func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
 	}
 	valid, revoked := openStream(payer.token), openStream(reader.token)
 	reader.revokeToken(access.ScopeReadAll)
-	require.WaitUntil(t, 20*time.Second, "the connection is reset", func() bool { return listener.IsDisconnected(revoked) })
-	require.Equal(t, listener.IsDisconnected(valid), false)
+	require.WaitUntil(t, 20*time.Second, "the connection is reset", func() bool { return isDisconnected(revoked) })
+	require.Equal(t, isDisconnected(valid), false)
 }
 
 func TestLastCheckOfAReadWaitsForTheTokenFiles(t *testing.T) {
@@ -272,7 +283,7 @@ func TestLastCheckOfAReadWaitsForTheTokenFiles(t *testing.T) {
 			return authenticator.CheckLoadAge() != nil && listener.HasUnsentData(listener.GetTCPConnection(ctx))
 		})
 		resetOnRevocation(ctx)()
-		require.Equal(t, listener.IsDisconnected(listener.GetTCPConnection(ctx)), sender == reader)
+		require.Equal(t, isDisconnected(listener.GetTCPConnection(ctx)), sender == reader)
 	}
 }
 

@@ -17,14 +17,15 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/incomingindex"
-	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/workerpool"
 	"mirova.example/viewsync/payment"
 )
 
@@ -49,6 +50,10 @@ const (
 	// only let a closed-loop flood run faster.
 	maxRateDelay = time.Second
 
+	// Requests with returns, and requests for receipts, may each hold one in connectionShare of the connections.
+	connectionShare    = 4
+	receiptWorkerCount = 8
+
 	maxStreams    = 16
 	maxStatements = 4
 )
@@ -61,7 +66,7 @@ type server struct {
 	committee   *protocol.Committee
 	currency    payment.Currency
 	member      protocol.MemberID
-	submitter   *submitter.Submitter
+	elector     *election.Elector
 	client      *client.Client
 	incoming    *incomingindex.Index
 	checkpoints *checkpoint.Monitor
@@ -71,14 +76,9 @@ type server struct {
 	health      *health.Registry
 	metrics     *callMetrics
 
-	predecessors    *incomingindex.Predecessors
-	version2Returns *reconcile.Version2Returns
-	returnLimits    *returnLimits
-	positions       positionCache
-	resolvingCalls  resolvingCalls
-	refusedCalls    refusedCalls
-	receiptCalls    *semaphore.Weighted
-	receiptWorkers  *workerPool
+	returns        *returns.Resolver
+	receiptCalls   *semaphore.Weighted
+	receiptWorkers *workerpool.Pool
 
 	authenticator *access.Authenticator
 	accessLog     *access.Log
@@ -99,23 +99,31 @@ type route struct {
 	pattern string
 	// scope is what the token needs. A route without one refuses every token.
 	scope access.Scope
-	serve endpoint
+	// alternativeScope, if it is set, also admits a token. The endpoint then checks which of the two the body needs.
+	alternativeScope access.Scope
+	// Exactly one of serve and serveAtPayer is set.
+	serve        endpoint
+	serveAtPayer payerEndpoint
+	isBatch      bool
 	// parameters lists the query parameters apart from timeout_ms.
 	parameters []string
 }
 
 func (s *server) listRoutes() []route {
+	fence := []string{fenceParameter}
 	return []route{
-		{pattern: "POST /v1/payments", scope: access.ScopePay, serve: s.applyFence(s.submitPayment)},
-		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serve: s.applyFence(s.submitBatch)},
-		{pattern: "GET /v1/payments", scope: access.ScopeReadOwn, serve: s.getPayment, parameters: []string{"id", "uetr"}},
-		{pattern: "GET /v1/payments/{id}", scope: access.ScopeReadOwn, serve: s.getPayment},
-		{pattern: "GET /v1/payments/{id}/receipt", scope: access.ScopeReadOwn, serve: s.getReceipt},
+		{pattern: "POST /v1/payments", scope: access.ScopePay, serveAtPayer: s.submitPayment, parameters: fence},
+		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serveAtPayer: s.submitBatch, parameters: fence, isBatch: true},
+		{pattern: "POST /v1/payments/{id}/cancellation", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},
+		{pattern: "POST /v1/cancellations", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},
+		{pattern: "GET /v1/payments", scope: access.ScopeReadOwn, serveAtPayer: s.getPayment, parameters: []string{"id", "uetr", fenceParameter}},
+		{pattern: "GET /v1/payments/{id}", scope: access.ScopeReadOwn, serveAtPayer: s.getPayment, parameters: fence},
+		{pattern: "GET /v1/payments/{id}/receipt", scope: access.ScopeReadOwn, serveAtPayer: s.getReceipt, parameters: fence},
 		{pattern: "GET /v1/receipts/{position}", scope: access.ScopeReadOwn, serve: s.getReceiptAt},
-		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serve: s.applyFence(s.openAccount)},
-		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serve: s.getAccount},
-		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serve: s.applyFence(s.setAccountStatus)},
-		{pattern: "POST " + api.LiquidityPath, scope: access.ScopeLiquidity, serve: s.applyFence(s.moveLiquidity)},
+		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serveAtPayer: s.openAccount},
+		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serveAtPayer: s.getAccount},
+		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serveAtPayer: s.setAccountStatus},
+		{pattern: "POST " + api.LiquidityPath, scope: access.ScopeLiquidity, serveAtPayer: s.moveLiquidity, parameters: fence},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "follow"}},
@@ -123,7 +131,7 @@ func (s *server) listRoutes() []route {
 		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format", "resumable", "cursor"}},
 		{pattern: "GET /v1/status", scope: access.ScopeMonitor, serve: s.getStatus},
 		{pattern: "GET /metrics", scope: access.ScopeMonitor, serve: s.getMetrics},
-		{pattern: "GET /readyz", scope: access.ScopeAny, serve: s.checkReadiness},
+		{pattern: "GET /readyz", scope: access.ScopeAny, serveAtPayer: s.checkReadiness},
 		{pattern: "GET /openapi.yaml", scope: access.ScopeAny, serve: getOpenAPIDocument},
 	}
 }
@@ -138,9 +146,6 @@ func (s *server) newHandler() http.Handler {
 		recordCall := s.metrics.newCallRecorder(current.pattern)
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			logged := &loggedWriter{ResponseWriter: writer, log: s.accessLog, request: request, start: time.Now()}
-			if s.refusedCalls.isDraining(getRemoteHost(request)) {
-				writer.Header().Set("Connection", "close")
-			}
 			if err := s.serveRoute(&current, logged, request); err != nil {
 				discardRefusedBody(request, err)
 				writeError(logged, err)
@@ -148,17 +153,24 @@ func (s *server) newHandler() http.Handler {
 			recordCall(logged.status, time.Since(logged.start))
 		})
 	}
-	mux.HandleFunc("POST "+submitter.ForwardPath, func(writer http.ResponseWriter, request *http.Request) {
-		s.submitter.ServeForwarded(writer, request, func() error { return admitConnection(writer, request) })
-	})
+	standbyHandler := s.newStandbyHandler()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		body := newUpload(writer, request.Body)
-		defer body.limitDiscarding()
-		// The mux matches the escaped path, because it would take the segment %2F for a trailing slash.
-		routed := *request
-		routed.Body, routed.URL = body, &url.URL{Path: request.URL.EscapedPath(), RawQuery: request.URL.RawQuery}
-		mux.ServeHTTP(writer, &routed)
+		if election.IsFromStandby(request) {
+			standbyHandler.ServeHTTP(writer, request)
+		} else {
+			serveEscapedPath(mux, writer, request)
+		}
 	})
+}
+
+// serveEscapedPath lets mux match the escaped path, because it would take the segment %2F for a trailing slash.
+func serveEscapedPath(mux *http.ServeMux, writer http.ResponseWriter, request *http.Request) {
+	body := newUpload(writer, request.Body)
+	defer body.limitDiscarding()
+	routed := *request
+	routed.Body = body
+	routed.URL = &url.URL{Path: request.URL.EscapedPath(), RawQuery: request.URL.RawQuery}
+	mux.ServeHTTP(writer, &routed)
 }
 
 func getPathValue(request *http.Request, name string) string {
@@ -181,16 +193,19 @@ func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.
 	var cancel context.CancelFunc
 	writer.ctx, cancel = context.WithTimeout(request.Context(), cmp.Or(timeout, defaultTimeout))
 	defer cancel()
-	ctx, err := s.authorizeCall(writer, request, current.scope)
+	ctx, err := s.authorizeCall(writer, request, current)
 	if err = cmp.Or(err, parameterError); err != nil {
 		return err
 	}
-	// Other calls are checked by submitter.Origin, which must first record their arrival.
-	if request.Method == http.MethodGet || request.Method == http.MethodHead {
+	// The token of any other request is checked again when the payer accepts it.
+	if isReadMethod(request.Method) {
 		if err := s.confirmToken(ctx, writer); err != nil {
 			return s.explainRemoval(err)
 		}
 		defer resetOnRevocation(ctx)()
+	}
+	if current.serveAtPayer != nil {
+		return s.explainRemoval(s.servePayerRoute(ctx, current, writer, request))
 	}
 	return s.explainRemoval(current.serve(ctx, writer, request))
 }
@@ -204,11 +219,15 @@ func getOpenAPIDocument(_ context.Context, writer http.ResponseWriter, _ *http.R
 	return nil
 }
 
-func (s *server) checkReadiness(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	if err := s.submitter.WaitUntilReady(ctx); err != nil {
+func (s *server) checkReadiness(ctx context.Context, x *exchange) error {
+	term, err := s.waitForTerm(ctx, x)
+	if err != nil {
 		return err
 	}
-	writer.WriteHeader(http.StatusNoContent)
+	if err := term.Confirm(ctx); err != nil {
+		return err
+	}
+	x.writer.WriteHeader(http.StatusNoContent)
 	return nil
 }
 

@@ -78,6 +78,7 @@ func (c *scriptedCluster) startChain(origin protocol.Identity, payInVersion1 fun
 	if payInVersion1 != nil {
 		payInVersion1(c)
 		c.chain.ActivateVersion(protocol.Version2)
+		c.chain.ActivateVersion(protocol.Version4)
 	}
 	c.chain.SetTime(time.Now())
 }

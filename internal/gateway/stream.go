@@ -32,8 +32,6 @@ const (
 	maxStallTime = 30 * time.Second
 
 	streamBufferSize = 64 << 10
-	// barrierAccountID is any valid ID: only the position of the read matters.
-	barrierAccountID = "-"
 
 	defaultPageLimit = 1000
 )
@@ -94,15 +92,15 @@ func (s *server) serveSelection(ctx context.Context, parameters url.Values, serv
 	return serve(selected)
 }
 
+// orderBarrier is readHead within the rate limit of reads.
 func (s *server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
-	barrier, err := s.readBalance(ctx, barrierAccountID)
-	if err != nil {
+	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
 		return 0, err
 	}
-	return barrier.Sequence, nil
+	return s.readHead(ctx)
 }
 
-// readHead is orderBarrier without the paying session, which an idle stream must not take from another gateway.
+// readHead orders a read without the paying session, which a stream must not take from another gateway.
 func (s *server) readHead(ctx context.Context) (protocol.Sequence, error) {
 	reply, err := s.client.Submit(ctx, payment.AppendReadPayer(nil))
 	if err != nil {
@@ -217,7 +215,7 @@ func (s *stream) run(ctx context.Context) error {
 		page, following, err := s.readEntries(pageContext, next.Sequence, last)
 		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
-		if err := cmp.Or(s.submitter.WaitForRevocations(ctx), s.caller.CheckToken(ctx)); err != nil {
+		if err := cmp.Or(s.elector.WaitForRevocations(ctx), s.caller.CheckToken(ctx)); err != nil {
 			return err
 		}
 		if entries = page; err == nil {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -88,7 +88,7 @@ func TestIdleStreamDoesNotClaimThePayingSession(t *testing.T) {
 	ctx := context.WithValue(t.Context(), callerKey{}, accepted)
 	require.NoError(t, s.serveSelection(ctx, nil, func(selected *selection) error {
 		position := startGateway(t, directory).requireSettled(newPayment("p", "1"))
-		require.WaitUntil(t, 20*time.Second, "the gateway is idle", func() bool { return gateway.getStatus().Role == submitter.RoleIdle })
+		require.WaitUntil(t, 20*time.Second, "the gateway is idle", func() bool { return gateway.getStatus().Role == election.RoleIdle })
 		head, err := selected.readHead(ctx)
 		require.Equal(t, head >= position.Sequence, true)
 		return err

@@ -5,7 +5,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -43,7 +43,7 @@ func TestStandbyTakesOverFromAListenerWithoutTheKey(t *testing.T) {
 	standby := cluster.startStandby(1)
 	standby.requireSettled(newPayment("p", "1"))
 	cluster.requireTotalPaid(100)
-	require.Equal(t, standby.getStatus().Role, submitter.RolePaying)
+	require.Equal(t, standby.getStatus().Role, election.RolePaying)
 }
 
 func TestStandbyWithoutHistoryRecoversFromATimeoutWithoutAnotherCall(t *testing.T) {

@@ -91,7 +91,6 @@ func TestPaymentOfVersion1IsReturnedByPositionWithinItsAmountForEver(t *testing.
 	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
 		original = selectPosition(api.Position{Sequence: c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), newTransfer("TX-1")).Sequence})
 	})
-	cluster.chain.ActivateVersion(protocol.Version3)
 	payee, other := cluster.startGateway(1), original
 	original.TransactionID, original.UETR, other.TransactionID = "TX-1", getUETR(1), "TX-2"
 	dated := newReturn("a", "0.60", original)

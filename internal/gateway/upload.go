@@ -59,10 +59,10 @@ func (u *upload) setTimeout(timeout time.Duration) {
 	_ = u.controller.SetReadDeadline(time.Now().Add(timeout)) // It fails only if the connection is closed.
 }
 
-// discardRefusedBody reads the rest of a call that is refused for overload or its fencing token. Closing a connection with unread input
+// discardRefusedBody reads the rest of a call that is refused for overload. Closing a connection with unread input
 // resets it, and a caller that is still sending would lose the answer.
 func discardRefusedBody(request *http.Request, err error) {
-	if failure, ok := errors.AsType[*api.Error](err); ok && (failure.Code == api.CodeOverloaded || failure.Code == api.CodeStaleFence) {
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeOverloaded {
 		_, _ = io.CopyN(io.Discard, request.Body, maxBatchBodySize+1) // The refusal stands after any failure.
 	}
 }
@@ -70,7 +70,7 @@ func discardRefusedBody(request *http.Request, err error) {
 // extendDeadline returns ctx, which is that of an endpoint for request, with a deadline that is later by extension.
 func extendDeadline(ctx context.Context, request *http.Request, extension time.Duration) (context.Context, context.CancelFunc) {
 	deadline, _ := ctx.Deadline()
-	return context.WithDeadline(context.WithValue(request.Context(), callerKey{}, getCaller(ctx)), deadline.Add(extension))
+	return context.WithDeadline(context.WithValue(request.Context(), callerKey{}, ctx.Value(callerKey{})), deadline.Add(extension))
 }
 
 // budgetedBody charges bytes to a shared budget as they arrive, so a stalled upload holds only what it has sent.
@@ -94,7 +94,7 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 		defer cancel()
 		waitStart := time.Now()
 		if b.budget.Acquire(ctx, int64(count)) != nil {
-			return 0, newOverloadedError(fmt.Errorf("batches of %d bytes are in progress", batchBudget))
+			return 0, api.NewOverloadedError(fmt.Errorf("batches of %d bytes are in progress", batchBudget))
 		}
 		b.waitDuration += time.Since(waitStart)
 	}

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -27,7 +27,7 @@ type gatewayProcess struct {
 }
 
 // getStatus returns the zero status while the gateway does not answer.
-func (g *gatewayProcess) getStatus(ctx context.Context) (status submitter.Status) {
+func (g *gatewayProcess) getStatus(ctx context.Context) (status election.Status) {
 	_ = g.client.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
 	return status
 }

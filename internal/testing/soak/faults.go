@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway/submitter"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -108,7 +108,7 @@ func (r *runner) failGateway(ctx context.Context, round, member int) error {
 	paying, standby := r.gateways[member][0], r.gateways[member][1]
 	err := waitUntil(ctx, "a gateway pays", func(ctx context.Context) bool {
 		paying, standby = standby, paying
-		return paying.getStatus(ctx).Role == submitter.RolePaying
+		return paying.getStatus(ctx).Role == election.RolePaying
 	})
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func (r *runner) failGateway(ctx context.Context, round, member int) error {
 	paying.site.Kill(member)
 	err = r.measureRecovery(ctx, takeoverTime, member, start, func(ctx context.Context) bool {
 		// A gateway without calls does not claim the session.
-		return standby.getStatus(ctx).Role == submitter.RolePaying || time.Since(r.startTime) > r.Duration
+		return standby.getStatus(ctx).Role == election.RolePaying || time.Since(r.startTime) > r.Duration
 	})
 	if err == nil && round%diskLossPeriod == 1 {
 		measure, err = rebuildTime, os.RemoveAll(getDataPath(paying.site, member))

@@ -1,0 +1,119 @@
+package dispatch
+
+import (
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/payment"
+)
+
+// role says what an unresolved operation means for other requests with its subjects.
+type role uint8
+
+const (
+	// roleTransfer may use up its identifiers.
+	roleTransfer role = iota
+	// roleRecord orders only a refusal record.
+	roleRecord
+	// rolePlaceholder stands for a row of a BatchReservation, and is never sent.
+	rolePlaceholder
+	roleCount
+)
+
+// operation is a queued row. Requests that submit the same payment share one.
+type operation struct {
+	*Row
+	// group is that of the request which added the operation.
+	group        *group
+	reservations []*reservation
+	// isContended means that an earlier operation held one of the subjects when this one was added.
+	isContended bool
+	// The mutex of the queue guards role, isDisplaced and isResolved.
+	role                    role
+	isDisplaced, isResolved bool
+	// original is held from the addition of a return until it is resolved.
+	original *returnedPayment
+
+	// The fields below belong to checkGroup, then to the dispatcher, and are final once done is closed.
+
+	// reason, unless it is ReasonNone, refuses the transfer. Its refusal record is signed instead, unless isPermanent is set.
+	reason      payment.Reason
+	isPermanent bool
+	// holder is the outbox's record of the same transfer, or nil.
+	holder *outgoingindex.Record
+	// earlierRow is the operation of the same group that was in flight with one of the subjects, or nil.
+	earlierRow *operation
+	// record is the ledger's result for what was signed, or nil.
+	record *outgoingindex.Record
+	// isUnreported is set from the operation's execution until one request has taken its outcome.
+	isUnreported atomic.Bool
+	done         chan struct{}
+}
+
+func newOperation(row *Row, owner *group) *operation {
+	return &operation{Row: row, group: owner, reason: row.refusal, done: make(chan struct{})}
+}
+
+// needsSignature reports whether the operation's instruction, or its refusal record, must be ordered.
+func (o *operation) needsSignature() bool { return o.holder == nil && !o.isPermanent }
+
+// mayExecute reports whether the operation's own instruction is to be signed.
+func (o *operation) mayExecute() bool { return o.holder == nil && o.reason == payment.ReasonNone }
+
+// applyHistory sets holder or reason of a transfer that must not execute. It never reverses a refusal, because the
+// fencing token was not checked for a refused row.
+func (o *operation) applyHistory(history *rowHistory, current *calendar) {
+	if o.kind != payment.KindTransfer {
+		return
+	}
+	pinnedDay := o.group.attempt.Pin.BusinessDay
+	switch {
+	case o.matchesRecord(history.holder):
+		o.holder = history.holder
+		return
+	case o.reason == payment.ReasonExpiredDate:
+	case history.pinnedRefusal != payment.ReasonNone:
+		o.reason = history.pinnedRefusal
+	case history.holder != nil:
+		o.reason = payment.ReasonDuplicateID
+		o.isPermanent = history.isIDHeld && GetPartition(history.holder) == 0
+	case o.reason != payment.ReasonNone:
+	case o.date > current.today, pinnedDay != 0 && o.date > pinnedDay:
+		o.reason = payment.ReasonFutureDate
+	}
+	// The transfer may have executed before its identifier expired, so it must not be reported as rejected.
+	if o.reason != payment.ReasonNone && o.hasExpired(current.floor.Cutoff) {
+		o.reason = payment.ReasonExpiredDate
+	}
+	o.isPermanent = o.isPermanent || o.reason == payment.ReasonExpiredDate
+}
+
+// takeOutcome returns the outcome of the resolved operation for the request that added requester.
+func (o *operation) takeOutcome(requester *group) Outcome {
+	if o.holder != nil {
+		return o.getOutcome(o.holder, false)
+	}
+	if o.reason == payment.ReasonNone {
+		return o.getOutcome(o.record, o.isUnreported.Swap(false))
+	}
+	if o.isPermanent {
+		return Outcome{State: StateRefused, Reason: o.reason, isPermanent: true}
+	}
+	if o.earlierRow != nil && o.matchesRecord(o.earlierRow.record) {
+		return o.getOutcome(o.earlierRow.record, false)
+	}
+	// The ledger refuses a record only for the date that it shares with the row.
+	if result := decodeResult(o.record); !result.IsRecorded() {
+		return o.getOutcome(o.record, false)
+	}
+	// A record that another request has ordered may be older than this request.
+	return Outcome{State: StateRefused, Reason: o.reason, isRecorded: o.group == requester}
+}
+
+func listRows(operations []*operation) []*Row {
+	rows := make([]*Row, len(operations))
+	for index, current := range operations {
+		rows[index] = current.Row
+	}
+	return rows
+}

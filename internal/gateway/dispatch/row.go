@@ -1,0 +1,166 @@
+package dispatch
+
+import (
+	"crypto/sha256"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// State says what became of a row, or what a lookup found.
+type State uint8
+
+// The states. A standby of v0.4.0 receives these values.
+const (
+	// StateAbsent means that the payment has not executed and is not pending.
+	StateAbsent State = iota
+	// StatePending means that the paying gateway has accepted the payment and has no outcome yet.
+	StatePending
+	// StateExecuted is reported to one submission of a payment at most.
+	StateExecuted
+	// StateRepeated means that another submission made the payment.
+	StateRepeated
+	// StateRefused means that the submission paid nothing and used up no identifier.
+	StateRefused
+)
+
+// Outcome is the result of one row or lookup.
+type Outcome struct {
+	State State
+	// Reason is set in StateRefused.
+	Reason payment.Reason
+	// MayHaveExpired means that a refused return may have settled under protocol version 2, and its record have expired.
+	MayHaveExpired bool
+	// isPermanent marks a refusal whose cause holds for ever, so that it needs no record.
+	isPermanent bool
+	// isRecorded marks a refusal whose record has been committed.
+	isRecorded bool
+	// isLedgerRefusal marks a refusal that the ledger has decided, and that is not permanent.
+	isLedgerRefusal bool
+	// Record is set in StateExecuted and StateRepeated.
+	Record *outgoingindex.Record
+	// PendingID is the payment ID in StatePending.
+	PendingID string
+}
+
+// Row is one instruction of a request, with the decoded fields that dispatching needs.
+type Row struct {
+	// data is nil in a return whose original has not been resolved.
+	data []byte
+	// subjects holds the ID and then any UETR of a transfer, or the account of a status record. It is empty for
+	// any other instruction, which may execute more than once.
+	subjects []payment.Subject
+	date     payment.Date
+	kind     payment.Kind
+	// refusal, unless it is ReasonNone, was decided before the submission.
+	refusal payment.Reason
+	// returnDigest is payment.Return.GetDigest of a return, and otherwise empty.
+	returnDigest string
+	returnTerms  *returnTerms
+}
+
+// NewRow returns the row of an encoded instruction.
+func NewRow(data []byte) Row {
+	decoded := outgoingindex.InstructionPool.Get().(*payment.Instruction)
+	defer outgoingindex.InstructionPool.Put(decoded)
+	_ = decoded.Decode(data) // A malformed instruction has no Kind, and the ledger refuses it.
+	row := Row{data: data, date: decoded.Date, kind: decoded.Kind}
+	if decoded.Kind != payment.KindTransfer {
+		return row
+	}
+	row.subjects = []payment.Subject{{Kind: payment.SubjectPaymentID, Text: string(decoded.ID)}}
+	if len(decoded.UETR) > 0 {
+		row.subjects = append(row.subjects, payment.Subject{Kind: payment.SubjectUETR, Text: string(decoded.UETR)})
+	}
+	if decoded.Purpose == payment.PurposeReturn {
+		row.returnDigest = string(decoded.InstructionID)
+		row.returnTerms = getReturnTerms(decoded)
+	}
+	return row
+}
+
+// NewRows applies NewRow to each instruction.
+func NewRows(instructions ...[]byte) []Row {
+	rows := make([]Row, len(instructions))
+	for index, data := range instructions {
+		rows[index] = NewRow(data)
+	}
+	return rows
+}
+
+// NewUnresolvedReturn returns the row of a return that has no instruction. It may be submitted only if refusal is not
+// ReasonNone, and then records that refusal.
+func NewUnresolvedReturn(request *payment.Return, refusal payment.Reason) Row {
+	return Row{
+		subjects:     []payment.Subject{{Kind: payment.SubjectPaymentID, Text: request.ID}},
+		date:         request.Date,
+		kind:         payment.KindTransfer,
+		refusal:      refusal,
+		returnDigest: request.GetDigest(),
+	}
+}
+
+// getDigest identifies the content of a transfer. All attempts of a return have the same, whatever original they resolve.
+func (r *Row) getDigest() payment.RequestDigest {
+	content := r.data
+	if r.returnDigest != "" {
+		content = []byte(r.returnDigest)
+	}
+	digest := sha256.Sum256(content)
+	return payment.RequestDigest(digest[:])
+}
+
+// matchesRecord reports whether record, which may be nil, is the execution or cancellation of the row's transfer.
+func (r *Row) matchesRecord(record *outgoingindex.Record) bool {
+	if record == nil {
+		return false
+	}
+	if r.returnDigest == "" {
+		return payment.HasSameContent(record.Instruction, r.data)
+	}
+	recorded := DecodeTransfer(record)
+	return recorded.Purpose == payment.PurposeReturn && recorded.InstructionID == r.returnDigest
+}
+
+func (r *Row) hasExpired(cutoff payment.Date) bool { return r.date != 0 && r.date < cutoff }
+
+// getOutcome returns the outcome of the row, given the ledger's result for it or for a transfer with the same content.
+func (r *Row) getOutcome(record *outgoingindex.Record, isFirstReport bool) Outcome {
+	if r.kind != payment.KindTransfer {
+		return Outcome{State: StateExecuted, Record: record}
+	}
+	result := decodeResult(record)
+	first := result.GetFirstOutcome()
+	switch {
+	case first.Sequence != 0:
+		return Outcome{State: StateRepeated, Record: &outgoingindex.Record{
+			Sequence: protocol.Sequence(first.Sequence), Index: first.Index, Time: first.Time,
+			Instruction: record.Instruction, Result: payment.AppendResult(nil, first.Result),
+		}}
+	case !result.IsRecorded():
+		isExpired := result.Reason == payment.ReasonExpiredDate
+		return Outcome{State: StateRefused, Reason: result.Reason, isPermanent: isExpired, isLedgerRefusal: !isExpired}
+	case isFirstReport:
+		return Outcome{State: StateExecuted, Record: record}
+	}
+	return Outcome{State: StateRepeated, Record: record}
+}
+
+func decodeResult(record *outgoingindex.Record) payment.Result {
+	result, _ := payment.DecodeResult(record.Result) // It was decoded before it was stored or resolved.
+	return result
+}
+
+// GetPartition returns the business day after which record starts to expire, or 0 if it never does.
+func GetPartition(record *outgoingindex.Record) payment.Date { return decodeResult(record).Partition }
+
+// DecodeTransfer returns the transfer that record executed or cancelled.
+func DecodeTransfer(record *outgoingindex.Record) payment.Transfer {
+	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
+	defer outgoingindex.InstructionPool.Put(instruction)
+	if instruction.Interpret(record.Instruction) != nil {
+		return payment.Transfer{}
+	}
+	return instruction.CopyTransfer()
+}

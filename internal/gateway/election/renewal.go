@@ -1,0 +1,28 @@
+package election
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const claimCheckInterval = 10 * time.Second
+
+// keepClaimReadable repeats the claim in state whenever its block cannot be read, since other gateways find the payer
+// only there. The term and its requests continue. It returns when own ends.
+func (e *Elector) keepClaimReadable(own *ownTerm, state reconcile.State, sealed []byte) {
+	for wait.Sleep(own.GetLifetime(), claimCheckInterval) == nil {
+		if _, err := e.readAnnouncement(own.GetLifetime(), &state); err == nil || e.checkPayer() != nil {
+			continue
+		}
+		sequence, err := own.RenewClaim(sealed)
+		if err != nil {
+			return
+		}
+		state.Sequence = sequence
+		state.Payer.ClaimSequence = uint64(sequence)
+		state.Payer.Generation = own.GetGeneration()
+		e.config.Logger.Info("gateway renewed its claim, whose block was not readable", "generation", state.Payer.Generation)
+	}
+}

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	forwardRetryDelay = 50 * time.Millisecond
+	// The payer's timeout ends before the standby's by a tenth, and at most by maxForwardMargin, so that the payer's
+	// response can name the cause.
+	maxForwardMargin = 100 * time.Millisecond
+)
+
+// forwardedScopes are those on which the response of a payerEndpoint depends. The standby checks that of the route.
+var forwardedScopes = []access.Scope{access.ScopePay, access.ScopeLiquidity, access.ScopeReadOwn, access.ScopeReadAll}
+
+// forwardRequest sends the request to the paying gateway once, and relays its response.
+func (x *exchange) forwardRequest(ctx context.Context) (mustRepeat bool, _ error) {
+	response, err := x.route.Peer.Forward(ctx, x.newForwardedRequest(ctx))
+	switch {
+	case err == nil:
+		return false, x.relayResponse(response)
+	case errors.Is(err, dispatch.ErrCallerRevoked):
+		return false, err
+	case !x.isRead() && !errors.Is(err, election.ErrNotDelivered):
+		err = dispatch.MarkUnknown(err)
+	}
+	_ = wait.Sleep(ctx, forwardRetryDelay) // routeToPayer checks ctx.
+	return true, err
+}
+
+func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
+	deadline, _ := ctx.Deadline() // serveRoute has set it.
+	remaining := min(time.Until(deadline), maxTimeout)
+	forwarded := &election.Request{
+		Method:      x.request.Method,
+		Target:      x.request.URL.Path + "?" + x.request.URL.RawQuery,
+		Timeout:     remaining - min(remaining/10, maxForwardMargin),
+		Header:      x.request.Header,
+		Body:        x.body,
+		CheckCaller: x.attempt.VerifyCaller,
+	}
+	// The code of a response covers its body, which the response to HEAD lacks.
+	if x.isRead() {
+		forwarded.Method = http.MethodGet
+	}
+	for _, scope := range forwardedScopes {
+		if x.hasScope(scope) {
+			forwarded.Scopes = append(forwarded.Scopes, string(scope))
+		}
+	}
+	return forwarded
+}
+
+func (x *exchange) relayResponse(response *election.Response) error {
+	maps.Copy(x.writer.Header(), response.Header)
+	isOutcome := response.Status < http.StatusMultipleChoices || response.Status == http.StatusConflict
+	deniesEffect := !isOutcome && response.Status != http.StatusGatewayTimeout
+	if x.mayHaveExecuted && deniesEffect {
+		x.writer.Header().Del("Location")
+		return fmt.Errorf("the request was interrupted, and the paying gateway has refused its repeat with status %d", response.Status)
+	}
+	writeContent(x.writer, response.Status, "application/json", response.Body)
+	return nil
+}
+
+// responseBuffer holds a response until it can be authenticated.
+type responseBuffer struct{ response election.Response }
+
+func (b *responseBuffer) Header() http.Header { return b.response.Header }
+
+func (b *responseBuffer) WriteHeader(status int) { b.response.Status = status }
+
+func (b *responseBuffer) Write(data []byte) (int, error) {
+	b.response.Body = append(b.response.Body, data...)
+	return len(data), nil
+}
+
+type standbyKey struct{}
+
+// newStandbyHandler serves the requests of the member's other gateways.
+func (s *server) newStandbyHandler() http.Handler {
+	mux := http.NewServeMux()
+	for _, current := range s.listRoutes() {
+		if current.serveAtPayer != nil {
+			mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) { s.serveForwarded(&current, writer, request) })
+		}
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		standby := s.elector.AuthenticateStandby(writer, request)
+		switch {
+		case standby == nil:
+		case request.URL.Path == election.ProbePath:
+			standby.ServeProbe(admitConnection(writer, request) == nil)
+		default:
+			serveEscapedPath(mux, writer, request.WithContext(context.WithValue(request.Context(), standbyKey{}, standby)))
+		}
+	})
+}
+
+// serveForwarded runs the endpoint of current for a standby, which has authorized and logged the request.
+func (s *server) serveForwarded(current *route, writer http.ResponseWriter, request *http.Request) {
+	standby := request.Context().Value(standbyKey{}).(*election.StandbyRequest)
+	buffer := &responseBuffer{election.Response{Header: http.Header{}}}
+	x := &exchange{writer: buffer, request: request, standby: standby, route: election.Route{Term: standby.GetTerm()}}
+	x.attempt.CheckCaller = standby.CheckCaller
+	err := admitConnection(writer, request)
+	if err == nil {
+		err = s.runForwardedEndpoint(current, x)
+	}
+	if err != nil {
+		isWritten := standby.RequestRepeat(err)
+		if isWritten {
+			return
+		}
+		err = x.convertError(err)
+		discardRefusedBody(request, err)
+		writeError(buffer, err)
+	}
+	standby.WriteResponse(&buffer.response)
+}
+
+func (s *server) runForwardedEndpoint(current *route, x *exchange) error {
+	ctx, cancel := context.WithTimeout(x.request.Context(), x.standby.GetTimeout())
+	defer cancel()
+	return s.receiveRequest(ctx, current, x, func(ctx context.Context) error {
+		if err := x.standby.VerifyBody(x.body); err != nil {
+			return err
+		}
+		return current.serveAtPayer(ctx, x)
+	})
+}

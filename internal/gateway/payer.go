@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/payments/api"
+)
+
+// errRouteChanged makes routeToPayer repeat the request.
+var errRouteChanged = errors.New("another gateway holds the paying session")
+
+// payerEndpoint is an endpoint that needs the paying session. It runs again, at this gateway or another, if that moves.
+type payerEndpoint func(ctx context.Context, x *exchange) error
+
+// exchange is a request for a payerEndpoint, with its response.
+type exchange struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	body    []byte
+	// releaseBody ends the charge of a batch's body to server.batchBytes.
+	releaseBody func()
+	attempt     dispatch.Attempt
+	// Exactly one of caller and standby is set.
+	caller  *access.Caller
+	standby *election.StandbyRequest
+	route   election.Route
+	// mayHaveExecuted means that an earlier run may have changed the ledger, so no response may deny an effect.
+	mayHaveExecuted bool
+}
+
+func (x *exchange) hasScope(scope access.Scope) bool {
+	if x.standby != nil {
+		return x.standby.HasScope(string(scope))
+	}
+	return x.caller.HasScope(scope)
+}
+
+// isRead reports whether the request can move no money and change no account.
+func (x *exchange) isRead() bool { return isReadMethod(x.request.Method) }
+
+func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
+
+// waitForTerm returns this gateway's term. The endpoint must return an error unchanged, or wrapped.
+func (s *server) waitForTerm(ctx context.Context, x *exchange) (_ *dispatch.Term, err error) {
+	if x.route.Term == nil {
+		x.route, err = s.elector.WaitForRoute(ctx)
+	}
+	if x.route.Peer != nil {
+		return nil, errRouteChanged
+	}
+	return x.route.Term, err
+}
+
+// receiveRequest reads the body and the attempt of x, and then calls serve.
+func (s *server) receiveRequest(ctx context.Context, current *route, x *exchange, serve func(context.Context) error) (err error) {
+	if x.isRead() {
+		return serve(ctx)
+	}
+	checkCaller := x.attempt.CheckCaller
+	x.attempt, err = parseAttempt(x.request)
+	if err != nil {
+		return err
+	}
+	x.attempt.CheckCaller = checkCaller
+	if !current.isBatch {
+		x.attempt.NeedsPin = false
+		x.body, err = receiveBody(x.writer, x.request, maxBodySize)
+		if err != nil {
+			return err
+		}
+		return serve(ctx)
+	}
+	body := &budgetedBody{ReadCloser: x.request.Body, ctx: ctx, budget: s.batchBytes}
+	defer body.releaseBudget()
+	x.request.Body = body
+	x.releaseBody = body.releaseBudget
+	uploadStart := time.Now()
+	x.body, err = receiveBody(x.writer, x.request, maxBatchBodySize)
+	if err != nil {
+		return err
+	}
+	// The upload has timeouts of its own, and may take longer than the caller's wait for the outcomes.
+	ctx, cancel := extendDeadline(ctx, x.request, time.Since(uploadStart)-body.waitDuration)
+	defer cancel()
+	return serve(ctx)
+}
+
+// servePayerRoute serves a caller's request for a payerEndpoint.
+func (s *server) servePayerRoute(ctx context.Context, current *route, writer http.ResponseWriter, request *http.Request) error {
+	x := &exchange{writer: writer, request: request, caller: getCaller(ctx)}
+	x.attempt.CheckCaller = x.caller.CheckToken
+	return x.convertError(s.receiveRequest(ctx, current, x, func(ctx context.Context) error { return s.routeToPayer(ctx, current, x) }))
+}
+
+// routeToPayer runs the endpoint at the gateway that pays, and again at the next one after a takeover.
+func (s *server) routeToPayer(ctx context.Context, current *route, x *exchange) error {
+	for {
+		var err error
+		var mustRepeat bool
+		x.route = s.elector.GetRoute()
+		if x.route.Peer != nil {
+			mustRepeat, err = x.forwardRequest(ctx)
+		} else {
+			err = current.serveAtPayer(ctx, x)
+			mustRepeat = errors.Is(err, dispatch.ErrTermEnded) || errors.Is(err, errRouteChanged)
+		}
+		if !mustRepeat || ctx.Err() != nil {
+			return err
+		}
+		if !dispatch.IsOutcomeUnknown(err) {
+			continue
+		}
+		x.mayHaveExecuted = true
+		if current.isBatch {
+			x.pinRepeats()
+		}
+	}
+}
+
+// pinRepeats keeps the order of a batch whose caller keeps no pin, while this gateway repeats it.
+func (x *exchange) pinRepeats() {
+	if x.attempt.NeedsPin || x.attempt.Pin.Sequence != 0 {
+		return
+	}
+	x.attempt.Pin.Sequence = x.route.Sequence
+	if x.attempt.Token != dispatch.ForeignToken {
+		x.attempt.Pin.Sequence = max(x.route.Sequence, x.attempt.Token.Sequence)
+	}
+	x.request.Header.Set(api.BatchSequenceHeader, fmt.Sprint(x.attempt.Pin.Sequence))
+}
+
+// convertError returns the response for an error of a payerEndpoint.
+func (x *exchange) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	stale, isStale := errors.AsType[*dispatch.StaleError](err)
+	if isStale {
+		setResendHeaders(x.writer.Header(), stale)
+	}
+	failure, isResponse := errors.AsType[*api.Error](err)
+	switch {
+	case isResponse && failure.HTTPStatus == http.StatusConflict:
+		return err
+	case x.mayHaveExecuted || dispatch.IsOutcomeUnknown(err):
+		return newOutcomeUnknownError(err)
+	case isStale:
+		return x.refuseStale(stale)
+	case errors.Is(err, dispatch.ErrOverloaded):
+		return api.NewOverloadedError(err)
+	case errors.Is(err, dispatch.ErrCallerRevoked):
+		return refuseCaller(x.writer, err)
+	}
+	return err
+}
+
+func newOutcomeUnknownError(cause error) error {
+	// The text of that error denies an effect.
+	if errors.Is(cause, dispatch.ErrCallerRevoked) {
+		cause = errors.New("the caller's token has ended or could not be checked")
+	}
+	return newError(http.StatusGatewayTimeout, api.CodeOutcomeUnknown, fmt.Sprintf("outcome unknown; retry with the same ID (%v)", cause))
+}

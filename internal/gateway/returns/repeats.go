@@ -1,0 +1,94 @@
+package returns
+
+import (
+	"context"
+	"errors"
+
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// applyRecords gives each return that has executed its first outcome, and sets conflict of one whose ID has other content.
+func (e *execution) applyRecords(ctx context.Context, returns []*submission) error {
+	if len(returns) == 0 {
+		return nil
+	}
+	subjects := make([]payment.Subject, len(returns))
+	for index, current := range returns {
+		subjects[index] = payment.Subject{Kind: payment.SubjectPaymentID, Text: current.ID}
+	}
+	records, err := e.term.FindHolders(ctx, subjects)
+	if errors.Is(err, dispatch.ErrPending) {
+		return dispatch.MarkUnknown(err)
+	}
+	var undecided []int
+	var positions []api.Position
+	for index, record := range records {
+		switch current := returns[index]; {
+		case record == nil:
+		case current.matchesRecord(record):
+			*current.outcome = dispatch.Outcome{State: dispatch.StateRepeated, Record: record}
+		case current.mayRepeat(record):
+			link := dispatch.DecodeTransfer(record).Original
+			undecided, positions = append(undecided, index), append(positions, api.Position{Sequence: protocol.Sequence(link.Sequence), Index: link.Index})
+		default:
+			current.conflict = record
+		}
+	}
+	if err != nil || len(undecided) == 0 {
+		return err
+	}
+	originals, err := e.readOriginals(ctx, positions, 0)
+	for offset, original := range originals {
+		current, record := returns[undecided[offset]], records[undecided[offset]]
+		if original.Payment != nil && current.isRepeat(record, original.Payment) {
+			*current.outcome = dispatch.Outcome{State: dispatch.StateRepeated, Record: record}
+		} else {
+			current.conflict = record
+		}
+	}
+	return err
+}
+
+// getLinkedOriginal returns as much of its original as a return holds.
+func getLinkedOriginal(recorded *payment.Transfer) *payment.SettledPayment {
+	link := &recorded.Original
+	return &payment.SettledPayment{
+		Sequence: link.Sequence, Index: link.Index, Member: link.Member, CreditorMember: payment.NoMember, Day: payment.CurrentDay,
+		Transfer: payment.Transfer{ID: link.ID, Amount: link.Amount, Debtor: recorded.Creditor, EndToEndID: recorded.EndToEndID},
+	}
+}
+
+// mayRepeat compares the fields of the return itself, and the position of its original.
+func (r *submission) mayRepeat(record *outgoingindex.Record) bool {
+	recorded := dispatch.DecodeTransfer(record)
+	link := &recorded.Original
+	return recorded.Purpose == payment.PurposeReturn && r.Amount == recorded.Amount && r.Reason == link.ReturnReason && r.Reference == recorded.Reference &&
+		(r.Debtor == "" || payment.NormalizeAccountID(r.Debtor) == recorded.Debtor) &&
+		(r.Original.Sequence == 0 || r.Original.Sequence == link.Sequence && r.Original.Index == link.Index)
+}
+
+// matchesRecord reports whether record by itself shows that the return made it.
+func (r *submission) matchesRecord(record *outgoingindex.Record) bool {
+	recorded := dispatch.DecodeTransfer(record)
+	if recorded.InstructionID == r.GetDigest() {
+		return r.mayRepeat(record)
+	}
+	// A return does not say whether the ID of its original is also the TxId.
+	return r.Original.TransactionID == "" && r.isRepeat(record, getLinkedOriginal(&recorded))
+}
+
+// isRepeat reports whether the return, however it names its original, asks for the transfer of record, which paid back original.
+func (r *submission) isRepeat(record *outgoingindex.Record, original *payment.SettledPayment) bool {
+	recorded, expected := dispatch.DecodeTransfer(record), r.NewTransfer(original)
+	switch {
+	case !r.mayRepeat(record) || payment.NormalizeAccountID(expected.Debtor) != recorded.Debtor:
+		return false
+	case recorded.InstructionID == "":
+		return r.Original.Matches(original) || r.Original.MatchedInVersion2(original)
+	}
+	return r.Original.Matches(original) && expected.Date == recorded.Date
+}

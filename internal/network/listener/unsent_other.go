@@ -1,0 +1,10 @@
+//go:build !linux
+
+package listener
+
+import (
+	"net"
+)
+
+// HasUnsentData detects unsent data only on Linux.
+func HasUnsentData(*net.TCPConn) bool { return false }
