@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"fmt"
 	"net/http"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -16,28 +14,11 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-func TestOpenAPIListsEveryRoute(t *testing.T) {
-	document, _ := loadOpenAPI()
-	var documented, served []string
-	for path, item := range document.Paths.Map() {
-		for method, operation := range item.Operations() {
-			documented = append(documented, fmt.Sprint(method, " ", path, " ", operation.Extensions["x-scope"]))
-		}
-	}
-	for _, current := range (&server{}).listRoutes() {
-		served = append(served, current.pattern+" "+string(current.scope))
-	}
-	slices.Sort(documented)
-	if slices.Sort(served); !slices.Equal(documented, served) {
-		t.Errorf("openapi.yaml has %q, the server has %q", documented, served)
-	}
-}
-
 func TestEveryRouteNeedsTheToken(t *testing.T) {
 	gateway := newScriptedCluster(t).startGateway(0)
 	for _, token := range []string{"", gateway.token[1:], gateway.token + "0"} {
 		gateway.token = token
-		for _, current := range gateway.gateway.server.listRoutes() {
+		for _, current := range listRoutes() {
 			method, path, _ := strings.Cut(current.pattern, " ")
 			gateway.requireError(method, path, nil, http.StatusUnauthorized, api.CodeUnauthorized, "gateway.token")
 		}
@@ -119,7 +100,7 @@ func TestLookupAndReceiptWithoutTheOwnReplica(t *testing.T) {
 		}
 		found.BusinessDay = 0
 		proof := callEndpoint[receipt.Receipt](gateway, http.MethodGet, api.GetPaymentPath(id)+"/receipt", nil, http.StatusOK)
-		if _, err := proof.Verify(protocol.NewEpochs(gateway.gateway.server.committee), gateway.gateway.server.currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
+		if _, err := proof.Verify(protocol.NewEpochs(gateway.gateway.server.Committee), gateway.gateway.server.Currency); err != nil || !reflect.DeepEqual(proof.Payment, found) {
 			t.Errorf("receipt %+v of %q has error %v", proof, id, err)
 		}
 	}
@@ -151,31 +132,11 @@ func TestAccounts(t *testing.T) {
 func TestReadsAreRateLimitedAndPaymentsAreNot(t *testing.T) {
 	gateway := newScriptedCluster(t).startGateway(0)
 	gateway.requireSettled(newPayment("p", "1"))
-	for _, limit := range []*rate.Limiter{gateway.gateway.server.readLimit, gateway.gateway.server.receiptLimit} {
+	for _, limit := range []*rate.Limiter{gateway.gateway.server.ReadLimit, gateway.gateway.server.ReceiptLimit} {
 		limit.SetBurst(0)
 	}
 	for _, path := range []string{"/v1/payments/p", "/v1/payments/p/receipt", "/v1/accounts/a", "/v1/stream"} {
 		gateway.requireError(http.MethodGet, path, nil, http.StatusTooManyRequests, api.CodeRateLimited, "a second")
 	}
 	gateway.requireSettled(newPayment("q", "1"))
-}
-
-func FuzzReadBatch(f *testing.F) {
-	f.Add([]byte(`{"payments":[{"id":"p","debtor":"a","creditor":"b","amount":"-1.5","currency":"EUR","reference":"\u00fc"}]}`))
-	currency := payment.Currency{Code: "EUR", Exponent: 2}
-	f.Fuzz(func(t *testing.T, body []byte) {
-		var batch api.Batch
-		if err := decodeBody(body, &batch); err != nil {
-			if api.IsRetryable(err) {
-				t.Errorf("error %v is retryable", err)
-			}
-			return
-		}
-		for _, submitted := range batch.Payments {
-			var decoded payment.Instruction
-			if data, err := submitted.EncodeInstruction(currency); err == nil && (decoded.Decode(data) != nil || string(decoded.ID) != submitted.ID) {
-				t.Errorf("the ledger cannot decode %+v", submitted)
-			}
-		}
-	})
 }

@@ -42,9 +42,10 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 		access.ScopeMonitor: nil, access.ScopeAdminister: {access.ScopeMonitor},
 	} {
 		scoped := gateway.newScopedCaller(held)
-		for _, current := range gateway.gateway.server.listRoutes() {
+		for _, current := range listRoutes() {
 			method, path, _ := strings.Cut(current.pattern, " ")
-			if !slices.Contains(append(granted, held, access.ScopeAny), current.scope) && held != current.alternativeScope {
+			cancelsLiquidity := held == access.ScopeLiquidity && strings.Contains(path, "cancellation")
+			if !slices.Contains(append(granted, held, access.ScopeAny), current.scope) && !cancelsLiquidity {
 				scoped.requireError(method, path, nil, http.StatusForbidden, api.CodeInsufficientScope, string(current.scope))
 			} else if status := scoped.getStatusCode(method, path); status == http.StatusForbidden || status == http.StatusUnauthorized {
 				t.Errorf("%s with scope %s has status %d", current.pattern, held, status)
@@ -82,7 +83,7 @@ func TestReadOwnRevealsNothingOfOtherMembers(t *testing.T) {
 			callEndpoint[api.Error](own, http.MethodGet, absent, nil, http.StatusNotFound))
 	}
 	// A refusal of the index would reveal the size of the block.
-	streamed, _ := own.readStream(fmt.Sprintf("from_sequence=%d&from_index=999&fingerprint=%x", outcomes[2].Sequence, payee.gateway.server.committee.ClusterID[:]))
+	streamed, _ := own.readStream(fmt.Sprintf("from_sequence=%d&from_index=999&fingerprint=%x", outcomes[2].Sequence, payee.gateway.server.Committee.ClusterID[:]))
 	require.Equal(t, streamed, "d")
 	callEndpoint[receipt.Receipt](all, http.MethodGet, api.GetReceiptPath(*outcomes[2].Position), nil, http.StatusOK)
 }
@@ -107,7 +108,7 @@ func TestPayeeGetsAReceiptByPosition(t *testing.T) {
 	position := cluster.startGateway(0).requireSettled(newPayment("invoice", "1.25"))
 	payee := cluster.startGateway(1).newScopedCaller(access.ScopeReadOwn)
 	issued := callEndpoint[receipt.Receipt](payee, http.MethodGet, api.GetReceiptPath(position), nil, http.StatusOK)
-	_, err := issued.Verify(protocol.NewEpochs(payee.gateway.server.committee), payee.gateway.server.currency)
+	_, err := issued.Verify(protocol.NewEpochs(payee.gateway.server.Committee), payee.gateway.server.Currency)
 	require.NoError(t, err)
 	require.Equal(t, issued.Payment.ID, "invoice")
 	require.Equal(t, issued.Payment.Time.UnixNano(), cluster.chain.GetTime().UnixNano())

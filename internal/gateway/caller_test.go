@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -17,13 +19,14 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
 var loadOpenAPI = sync.OnceValues(func() (*openapi3.T, routers.Router) {
-	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	document, err := openapi3.NewLoader().LoadFromFile("httpserver/openapi.yaml")
 	if err != nil {
 		panic(err)
 	}
@@ -34,6 +37,40 @@ var loadOpenAPI = sync.OnceValues(func() (*openapi3.T, routers.Router) {
 	}
 	return document, router
 })
+
+// The limits that docs/api.md states.
+const (
+	maxTimeout       = time.Minute
+	transferTimeout  = 30 * time.Second
+	maxBodySize      = 16 << 10
+	maxBatchBodySize = 16 << 20
+	decodedBudget    = 16 << 20
+	maxStreams       = 16
+)
+
+// documentedRoute is an operation of openapi.yaml. A test of package httpserver compares those with the served routes.
+type documentedRoute struct {
+	pattern string
+	scope   access.Scope
+}
+
+func listRoutes() (routes []documentedRoute) {
+	document, _ := loadOpenAPI()
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			routes = append(routes, documentedRoute{method + " " + path, access.Scope(operation.Extensions["x-scope"].(string))})
+		}
+	}
+	return routes
+}
+
+// classifyOutcome returns repeated, a reason or settled.
+func classifyOutcome(outcome *api.Outcome) string {
+	if outcome.Repeated {
+		return "repeated"
+	}
+	return cmp.Or(outcome.Reason, outcome.Status)
+}
 
 // caller calls a running gateway, and checks every answer against openapi.yaml.
 type caller struct {
@@ -118,6 +155,7 @@ func (c *caller) readValidResponse(response *http.Response) []byte {
 	body, err := io.ReadAll(response.Body)
 	require.NoError(c.t, err)
 	require.Equal(c.t, response.Header.Get(api.GatewayStatusHeader), strconv.Itoa(response.StatusCode))
+	require.Equal(c.t, strings.HasPrefix(response.Header.Get("Cache-Control"), "no-store"), true)
 	_, router := loadOpenAPI()
 	response.Request.URL = &url.URL{Path: response.Request.URL.EscapedPath()} // The router would split an ID at its slashes.
 	if route, _, err := router.FindRoute(response.Request); err == nil {

@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/httpserver"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/recordstore"
@@ -42,7 +43,7 @@ func (c *scriptedCluster) listCheckpointObjects(member int, pattern string) []st
 func (c *caller) waitForCheckpoint(part checkpoint.Part, keyCount int) {
 	c.t.Helper()
 	require.WaitUntil(c.t, time.Minute, "a checkpoint has all keys", func() (hasAll bool) {
-		c.gateway.server.checkpoints.FindSnapshot(c.t.Context(), part, func(snapshot *recordstore.Snapshot) bool {
+		c.gateway.checkpoints.FindSnapshot(c.t.Context(), part, func(snapshot *recordstore.Snapshot) bool {
 			hasAll = snapshot.GetStatistics().KeyCount >= uint64(keyCount)
 			return false
 		})
@@ -221,7 +222,7 @@ func TestReturnByIDNeedsNoHistoryAtAnyGateway(t *testing.T) {
 			}
 			payee := cluster.startGateway(0)
 			position := cluster.startGateway(1).requireSettled(received)
-			require.WaitUntil(t, time.Minute, "the index has the payment", func() bool { return payee.gateway.server.incoming.GetCursor() >= position.Sequence })
+			require.WaitUntil(t, time.Minute, "the index has the payment", func() bool { return payee.gateway.incoming.GetCursor() >= position.Sequence })
 			if origin == "checkpoint" {
 				payee.waitForCheckpoint(checkpoint.PartIncoming, 3)
 			}
@@ -247,7 +248,7 @@ func TestStatusSaysWhetherALostDiskWouldStopPayments(t *testing.T) {
 		// The checkpoints are on the file system of the outbox, so they do not count.
 		expected := checkpoint.DiskLoss{StopsPayments: stopsPayments, RecoverySeconds: 1, RecoverySource: checkpoint.SourceHistory}
 		require.WaitUntil(t, time.Minute, "the status changes", func() bool {
-			return callEndpoint[status](paying, http.MethodGet, "/v1/status", nil, http.StatusOK).DiskLoss == expected
+			return callEndpoint[httpserver.Status](paying, http.MethodGet, "/v1/status", nil, http.StatusOK).DiskLoss == expected
 		})
 	}
 	waitForStatus(true)
@@ -263,7 +264,7 @@ func TestUnwritableCheckpointStoreIsAWarningAndStopsNoPayment(t *testing.T) {
 	require.NoError(t, errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600)))
 	gateway := cluster.startGateway(0)
 	require.WaitUntil(t, time.Minute, "the problem appears", func() bool {
-		return slices.ContainsFunc(callEndpoint[status](gateway, http.MethodGet, "/v1/status", nil, http.StatusOK).Problems, func(problem health.Problem) bool { return problem.Name == "gateway_checkpoint_failing" })
+		return slices.ContainsFunc(callEndpoint[httpserver.Status](gateway, http.MethodGet, "/v1/status", nil, http.StatusOK).Problems, func(problem health.Problem) bool { return problem.Name == "gateway_checkpoint_failing" })
 	})
 	gateway.requireSettled(newPayment("p", "1"))
 	callEndpoint[any](gateway, http.MethodGet, "/readyz", nil, http.StatusNoContent)
@@ -276,6 +277,6 @@ func TestIncomingBacklogWaitsForTheOwnReplicaUnlessAReturnNeedsIt(t *testing.T) 
 	payee := cluster.startGateway(0)
 	// The index takes a step every second.
 	time.Sleep(3 * time.Second)
-	require.Equal(t, payee.gateway.server.incoming.GetCursor(), 0)
+	require.Equal(t, payee.gateway.incoming.GetCursor(), 0)
 	payee.requireSettled(newReturn("a", "1", api.Original{ID: "invoice"}))
 }

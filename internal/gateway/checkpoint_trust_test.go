@@ -125,7 +125,7 @@ func TestIncomingIndexOfRelease7ebecb2SuppliesTheBlocksThatAreOffline(t *testing
 	payee = cluster.startPayer()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(t, payee.gateway.server.incoming.WaitUntilCovered(ctx, later.Sequence))
+	require.NoError(t, payee.gateway.incoming.WaitUntilCovered(ctx, later.Sequence))
 	payee.requireOutcomes("settled settled", newReturn("b", "1", api.Original{ID: "invoice"}), newReturn("c", "1", api.Original{ID: "later"}))
 	require.WaitUntil(t, time.Minute, "the unproved index is deleted", func() bool {
 		_, err := os.Stat(filepath.Join(cluster.directories[0].GetGatewayPath(), "incoming.unproved"))
@@ -193,7 +193,7 @@ func (c *caller) waitUntilHistoryIsNeeded(resent api.Payment) {
 	c.t.Helper()
 	require.WaitUntil(c.t, time.Minute, "a problem names a missing block", func() bool {
 		c.requireUnknownOutcome(resent)
-		return strings.Contains(fmt.Sprint(c.gateway.server.health.ListProblems()), "it needs block")
+		return strings.Contains(fmt.Sprint(c.gateway.health.ListProblems()), "it needs block")
 	})
 }
 

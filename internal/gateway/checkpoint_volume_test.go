@@ -21,7 +21,7 @@ func TestArchiveLinkWithoutItsVolumeIsACheckpointProblem(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "unmounted"), path))
 	gateway := cluster.startGateway(0)
 	hasProblem := func() bool {
-		return strings.Contains(fmt.Sprint(gateway.gateway.server.health.ListProblems()), "gateway_checkpoint_failing")
+		return strings.Contains(fmt.Sprint(gateway.gateway.health.ListProblems()), "gateway_checkpoint_failing")
 	}
 	require.WaitUntil(t, 30*time.Second, "the problem appears", hasProblem)
 	require.NoError(t, os.Remove(path))

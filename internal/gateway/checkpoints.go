@@ -27,9 +27,9 @@ import (
 )
 
 // newCheckpointMonitor locates the member's checkpoints in gateway.checkpoint_directory, or else beside the archive.
-func (s *server) newCheckpointMonitor(directory *config.Directory, identity outgoingindex.Identity) (*checkpoint.Monitor, error) {
+func (g *Gateway) newCheckpointMonitor(directory *config.Directory, identity outgoingindex.Identity) (*checkpoint.Monitor, error) {
 	settings, prefix := &directory.Settings, fmt.Sprintf("checkpoints-%x-%d", identity.Cluster[:8], identity.Member)
-	monitor := &checkpoint.Monitor{DescribeGateway: s.describeGateway, TakeIncomingSnapshot: s.takeIncomingSnapshot, Health: s.health}
+	monitor := &checkpoint.Monitor{DescribeGateway: g.describeGateway, TakeIncomingSnapshot: g.takeIncomingSnapshot, Health: g.health}
 	var objects archive.MutableStore
 	if settings.History.S3 != nil && settings.Gateway.CheckpointDirectory == "" {
 		bucket := *settings.History.S3
@@ -48,7 +48,7 @@ func (s *server) newCheckpointMonitor(directory *config.Directory, identity outg
 			return risk == nil || settings.Gateway.CheckpointDirectory != "", risk
 		}
 	}
-	monitor.Service = checkpoint.New(checkpoint.Config{Objects: objects, Ledger: checkpoint.NewLedger(s.client), Identity: identity, GetKey: s.client.GetPrivateKey, Logger: s.logger})
+	monitor.Service = checkpoint.New(checkpoint.Config{Objects: objects, Ledger: checkpoint.NewLedger(g.client), Identity: identity, GetKey: g.client.GetPrivateKey, Logger: g.logger})
 	monitor.Interval = settings.Gateway.CheckpointInterval.Duration
 	return monitor, nil
 }
@@ -104,28 +104,28 @@ func (v *volumeChecker) checkVolumes() error {
 }
 
 // newSnapshotFinder binds checkpoint.Service.FindSnapshot to part.
-func (s *server) newSnapshotFinder(part checkpoint.Part) recordstore.SnapshotFinder {
+func (g *Gateway) newSnapshotFinder(part checkpoint.Part) recordstore.SnapshotFinder {
 	return func(ctx context.Context, isUseful func(*recordstore.Snapshot) bool) *recordstore.Snapshot {
-		return s.checkpoints.FindSnapshot(ctx, part, isUseful)
+		return g.checkpoints.FindSnapshot(ctx, part, isUseful)
 	}
 }
 
-func (s *server) describeGateway() (described checkpoint.Gateway) {
-	described.Outbox, described.IsCaughtUp = s.elector.GetOutbox()
-	described.HasCaughtUpPeer, described.IsPaying = s.elector.HasCaughtUpPeer(), s.elector.GetStatus().Role == election.RolePaying
+func (g *Gateway) describeGateway() (described checkpoint.Gateway) {
+	described.Outbox, described.IsCaughtUp = g.elector.GetOutbox()
+	described.HasCaughtUpPeer, described.IsPaying = g.elector.HasCaughtUpPeer(), g.elector.GetStatus().Role == election.RolePaying
 	return described
 }
 
-func (s *server) takeIncomingSnapshot() *checkpoint.Snapshot {
-	if snapshot, cursor := s.incoming.TakeSnapshot(); snapshot != nil {
+func (g *Gateway) takeIncomingSnapshot() *checkpoint.Snapshot {
+	if snapshot, cursor := g.incoming.TakeSnapshot(); snapshot != nil {
 		return &checkpoint.Snapshot{Snapshot: snapshot, Cursor: cursor}
 	}
 	return nil
 }
 
 // isOutboxLoadingFilters keeps the download of the incoming index from delaying payments.
-func (s *server) isOutboxLoadingFilters() bool {
-	opened, _ := s.elector.GetOutbox()
+func (g *Gateway) isOutboxLoadingFilters() bool {
+	opened, _ := g.elector.GetOutbox()
 	return opened != nil && opened.IsLoadingFilters()
 }
 

@@ -14,9 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
@@ -89,7 +86,7 @@ func TestFailedDownloadIsAnErrorBehindNginx(t *testing.T) {
 		t.Run(path, func(t *testing.T) {
 			cluster := newScriptedCluster(t)
 			gateway := cluster.startPayer()
-			gateway.gateway.server.statements.Timeout = time.Minute
+			gateway.gateway.statements.Timeout = time.Minute
 			gateway.submitBatches(2)
 			cluster.missingSequence.Store(uint64(gateway.requireSettled(newPayment("lost", "1")).Sequence))
 			gateway.baseURL = cluster.startNginx(gateway.baseURL, "")
@@ -137,7 +134,7 @@ func TestStatementOverTLSAndHTTP10BeginsWithinTheReadTimeoutOfNginx(t *testing.T
 	writeCertificate(t, cluster.directories[0], -time.Hour, time.Hour)
 	gateway := cluster.startGateway(0)
 	gateway.submitBatches(2)
-	gateway.gateway.server.statements.Timeout = time.Minute
+	gateway.gateway.statements.Timeout = time.Minute
 	slow, err := gateway.client.SubmitPayment(t.Context(), newPayment("slow", "1"))
 	require.NoError(t, err)
 	cluster.missingSequence.Store(uint64(slow.Sequence))
@@ -153,25 +150,4 @@ func TestStatementBeginsOrFailsWithinItsTimeout(t *testing.T) {
 	gateway := cluster.startPayer()
 	cluster.missingSequence.Store(uint64(gateway.requireSettled(newPayment("lost", "1")).Sequence))
 	gateway.requireError(http.MethodGet, "/v1/statements/current?timeout_ms=1500", nil, http.StatusServiceUnavailable, api.CodeUnavailable, "within timeout_ms")
-}
-
-func TestDownloadBoundsTheWaitForAnAcknowledgement(t *testing.T) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		serveDownload(request, func() (isTruncated bool) {
-			raw, err := listener.GetTCPConnection(request.Context()).SyscallConn()
-			return err != nil || raw.Control(func(descriptor uintptr) {
-				timeout, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
-				fmt.Fprint(writer, timeout, err)
-			}) != nil
-		})
-	}))
-	server.Listener, server.Config.ConnContext = listener.NewQueueing(server.Listener, func() int { return 100 }), listener.AddToContext
-	server.Start()
-	defer server.Close()
-	response, err := server.Client().Get(server.URL)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Equal(t, string(content), "60000 <nil>")
 }

@@ -151,7 +151,7 @@ func TestPaymentOlderThanTheWindowIsNeverReportedRejected(t *testing.T) {
 func (c *caller) fillQueue(count int) {
 	read, err := payment.AppendReadBalance(nil, "a")
 	require.NoError(c.t, err)
-	paying := c.gateway.server.elector
+	paying := c.gateway.elector
 	runUntilStopped(c.t, func(ctx context.Context) {
 		_, _ = paying.GetRoute().Term.Read(ctx, &dispatch.Attempt{}, slices.Repeat([][]byte{read}, count)...)
 	})

@@ -75,7 +75,7 @@ func relayConnection(connected context.Context, inbound net.Conn, address string
 	_, _ = io.Copy(io.Discard, inbound)
 }
 
-func (c *caller) getStatus() election.Status { return c.gateway.server.elector.GetStatus() }
+func (c *caller) getStatus() election.Status { return c.gateway.elector.GetStatus() }
 
 // waitUntilReconciled makes no call.
 func (c *caller) waitUntilReconciled(position api.Position) {

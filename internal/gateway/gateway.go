@@ -1,5 +1,5 @@
-// Package gateway is one member's HTTP API: payments that execute once per ID, receipts, accounts and
-// the stream of ordered payments. It is a client of the cluster, so it works without its own replica.
+// Package gateway assembles and runs one member's gateway: its HTTP server, the election of the paying gateway, and
+// the indexes and checkpoints that they need. A gateway is a client of the cluster, so it works without its own replica.
 package gateway
 
 import (
@@ -12,30 +12,31 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/gateway/httpserver"
 	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/network/listener"
-	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
-	"mirova.example/viewsync/internal/support/workerpool"
 )
 
 // stopTimeout bounds the wait for a disk that does not answer. The outbox needs no clean shutdown.
 const stopTimeout = 10 * time.Second
+
+// Requests with returns, and requests for receipts, may each hold one in connectionShare of the connections.
+const connectionShare = 4
 
 // Options are what a gateway takes from its process.
 type Options struct {
@@ -54,11 +55,21 @@ type Options struct {
 
 // Gateway is bound to its addresses.
 type Gateway struct {
-	*listeners
-	server    *server
-	client    *client.Client
-	logger    *slog.Logger
 	directory *config.Directory
+	member    protocol.MemberID
+	client    *client.Client
+	reader    *query.Reader
+	health    *health.Registry
+	logger    *slog.Logger
+
+	server        *httpserver.Server
+	authenticator *access.Authenticator
+	elector       *election.Elector
+	checkpoints   *checkpoint.Monitor
+	statements    *statement.Source
+	incoming      *incomingindex.Index
+	returns       *returns.Resolver
+
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
 	// keyReplaced is nil without Options.StopsForReplacedKey.
@@ -73,7 +84,10 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gateway{logger: options.Logger, directory: directory, onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval}
+	g := &Gateway{
+		directory: directory, member: protocol.MemberID(directory.Self.ID), health: options.Health, logger: options.Logger,
+		onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval,
+	}
 	keys := &keySource{directory: directory, withheld: make(chan struct{})}
 	if options.StopsForReplacedKey {
 		g.keyReplaced = keys.withheld
@@ -82,69 +96,89 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	keys.client.Store(g.client)
-	if g.server, err = newServer(directory, g.client, options); err == nil {
-		g.listeners, err = bindListeners(directory, g.client, options)
-	}
-	if err != nil {
+	g.reader = g.client.GetReader()
+	if err := g.createParts(options.AdminAddress); err != nil {
 		g.client.Close()
 		return nil, err
 	}
 	return g, nil
 }
 
-func newServer(directory *config.Directory, connection *client.Client, options Options) (*server, error) {
-	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, options.Health)
+func (g *Gateway) createParts(adminAddress string) (err error) {
+	directory := g.directory
+	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, g.health)
 	currency, currencyError := paymentconfig.GetCurrency(directory.Cluster)
 	rules, rulesError := ledgerconfig.GetRules(directory.Cluster)
-	url, urlError := getAdvertisedURL(directory.Settings)
-	limits, limitsError := listener.GetLimits(connection.GetEpochs()), listener.CheckFileLimit(connection.GetEpochs())
-	err := errors.Join(tokenError, currencyError, rulesError, limitsError, urlError)
+	url, urlError := httpserver.GetAdvertisedURL(directory.Settings)
+	if err := errors.Join(tokenError, currencyError, rulesError, listener.CheckFileLimit(g.client.GetEpochs()), urlError); err != nil {
+		return err
+	}
+	g.authenticator = authenticator
+	limits := listener.GetLimits(g.client.GetEpochs())
+	committee := directory.Cluster.ToProtocol()
+	identity := outgoingindex.Identity{Cluster: committee.ClusterID, Member: g.member, LegacyKey: directory.Self.GetGatewayKeyID()}
+	g.checkpoints, err = g.newCheckpointMonitor(directory, identity)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	committee, member, keyID := directory.Cluster.ToProtocol(), protocol.MemberID(directory.Self.ID), directory.Self.GetGatewayKeyID()
-	s := &server{
-		committee: committee, currency: currency, member: member, authenticator: authenticator,
-		accessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), options.Health),
-		reader:    connection.GetReader(), health: options.Health, metrics: newCallMetrics(options.Health.Metrics),
-	}
-	s.logger, s.statements = options.Logger, &statement.Source{Reader: s.reader, Index: statement.NewWritableIndex(directory, options.Health), Timeout: maxStallTime}
-	identity := outgoingindex.Identity{Cluster: committee.ClusterID, Member: member, LegacyKey: keyID}
-	incomingFiles := max(limits.OutboxFiles/8, 1)
-	s.client = connection
-	if s.checkpoints, err = s.newCheckpointMonitor(directory, identity); err != nil {
-		return nil, err
-	}
-	s.incoming = incomingindex.New(incomingindex.Config{
-		Directory: filepath.Join(directory.GetGatewayPath(), "incoming"), Identity: identity, Reader: s.reader, MaxOpenFiles: incomingFiles,
-		IsDeferred: directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: s.statements.Index, GetKey: connection.GetPrivateKey,
-		Source: s.checkpoints, FindSnapshot: s.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: s.isOutboxLoadingFilters,
-	})
-	s.returns = returns.NewResolver(returns.Config{
-		Member: member, GenesisVersion: committee.Version, Client: connection, Reader: s.reader,
-		Incoming: s.incoming, Predecessors: incomingindex.NewPredecessors(s.incoming.Config),
-		Version2Returns: reconcile.NewVersion2Returns(connection, identity, directory.GetGatewayPath(), options.Logger),
-		MaxRequests:     limits.GatewayConnections / connectionShare,
-	})
-	s.receiptCalls = semaphore.NewWeighted(int64(limits.GatewayConnections / connectionShare))
-	s.receiptWorkers = workerpool.New(receiptWorkerCount, api.NewOverloadedError(fmt.Errorf("%d requests are reading blocks for receipts", receiptWorkerCount)))
-	s.elector = election.New(election.Config{
-		Client: connection, Reader: s.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - incomingFiles, Health: options.Health, Logger: options.Logger,
+	g.createIndexes(identity, committee.Version, limits)
+	g.elector = election.New(election.Config{
+		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outgoingindex.Option{
-			outgoingindex.WithKey(connection.GetPrivateKey), outgoingindex.WithSource(s.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
+			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
-		FindSnapshot: s.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
+		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
 	})
-	return s, nil
+	g.server, err = httpserver.Listen(httpserver.Config{
+		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,
+		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Statements: g.statements, Checkpoints: g.checkpoints,
+		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
+		AccessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
+	})
+	return err
 }
 
-// Run serves until ctx ends. Calls that are waiting then are answered with "outcome unknown".
+// createIndexes sets statements, incoming and returns.
+func (g *Gateway) createIndexes(identity outgoingindex.Identity, genesisVersion protocol.Version, limits listener.Limits) {
+	path := g.directory.GetGatewayPath()
+	g.statements = &statement.Source{Reader: g.reader, Index: statement.NewWritableIndex(g.directory, g.health), Timeout: httpserver.MaxStallTime}
+	g.incoming = incomingindex.New(incomingindex.Config{
+		Directory: filepath.Join(path, "incoming"), Identity: identity, Reader: g.reader, MaxOpenFiles: max(limits.OutboxFiles/8, 1),
+		IsDeferred: g.directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: g.statements.Index, GetKey: g.client.GetPrivateKey,
+		Source: g.checkpoints, FindSnapshot: g.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: g.isOutboxLoadingFilters,
+	})
+	g.returns = returns.NewResolver(returns.Config{
+		Member: g.member, GenesisVersion: genesisVersion, Client: g.client, Reader: g.reader,
+		Incoming: g.incoming, Predecessors: incomingindex.NewPredecessors(g.incoming.Config),
+		Version2Returns: reconcile.NewVersion2Returns(g.client, identity, path, g.logger),
+		MaxRequests:     limits.GatewayConnections / connectionShare,
+	})
+}
+
+// listBackgroundTasks returns the tasks that run until ctx ends. They report their failures as problems.
+func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
+	newWarning := func(name string, delay time.Duration) func(error) {
+		return g.health.Register(name, health.Warning, delay).Report
+	}
+	return []func(){
+		func() { g.directory.KeepEpochsSaved(ctx, g.client.GetEpochs, newWarning("epochs_unsaved", 0)) },
+		func() { g.incoming.Run(ctx, newWarning("gateway_incoming_index_failing", time.Minute)) },
+		func() { g.returns.Predecessors.Run(ctx, newWarning("gateway_predecessor_index_failing", time.Minute)) },
+		func() { g.returns.Version2Returns.Run(ctx) },
+		func() { g.checkpoints.Run(ctx) },
+		func() {
+			g.statements.FillIndex(ctx, query.NewReplicaReader(g.client.GetEpochs(), g.client.Query, g.member))
+		},
+		func() { g.watchOrdering(ctx) },
+	}
+}
+
+// Run serves until ctx ends. Requests that are waiting then get "outcome unknown".
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.client.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	g.logger.Info("gateway listening", "address", g.apiListener.Addr())
-	group.Go(func() error { return g.server.elector.Run(ctx) })
+	group.Go(func() error { return g.elector.Run(ctx) })
 	group.Go(func() error {
 		select {
 		case <-g.keyReplaced:
@@ -154,64 +188,23 @@ func (g *Gateway) Run(ctx context.Context) error {
 		}
 	})
 	if g.stopsForRemoval {
-		group.Go(func() error { return g.server.checkRemovalAtStart(ctx) })
+		group.Go(func() error { return g.checkRemovalAtStart(ctx) })
 	}
-	// The access log and the record of revocations outlive the last call.
+	// The access log and the record of revocations outlive the last request.
 	logContext, stopLog := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
-		g.server.accessLog.Run(logContext)
-		return nil
-	})
-	group.Go(func() error {
 		defer stopLog()
-		return serveHTTP(ctx, g.apiListener, g.server.newHandler(), idleTimeout, g.logger)
+		return g.server.Run(ctx)
 	})
-	group.Go(func() error {
-		g.server.authenticator.FollowFiles(logContext)
-		return nil
-	})
-	group.Go(func() error {
-		g.directory.KeepEpochsSaved(ctx, g.client.GetEpochs, g.server.health.Register("epochs_unsaved", health.Warning, 0).Report)
-		return nil
-	})
-	group.Go(func() error {
-		g.server.incoming.Run(ctx, g.server.health.Register("gateway_incoming_index_failing", health.Warning, time.Minute).Report)
-		return nil
-	})
-	group.Go(func() error {
-		g.server.returns.Predecessors.Run(ctx, g.server.health.Register("gateway_predecessor_index_failing", health.Warning, time.Minute).Report)
-		return nil
-	})
-	group.Go(func() error {
-		g.server.checkpoints.Run(ctx)
-		return nil
-	})
-	go removeUnsignedIncomingIndex(g.directory, g.logger)
-	group.Go(func() error {
-		g.fillIndex(ctx)
-		return nil
-	})
-	group.Go(func() error {
-		g.server.returns.Version2Returns.Run(ctx)
-		return nil
-	})
-	go g.server.closeIdleDays(ctx)
-	group.Go(func() error {
-		reportOverflows(ctx, g.server.health, g.apiConnections)
-		return nil
-	})
-	group.Go(func() error {
-		g.watchOrdering(ctx)
-		return nil
-	})
-	if g.adminListener != nil {
+	logTasks := []func(){func() { g.server.AccessLog.Run(logContext) }, func() { g.authenticator.FollowFiles(logContext) }}
+	for _, task := range append(logTasks, g.listBackgroundTasks(ctx)...) {
 		group.Go(func() error {
-			return serveHTTP(ctx, g.adminListener, g.server.newAdminHandler(), adminHeaderTimeout, g.logger)
+			task()
+			return nil
 		})
 	}
-	if g.certificates != nil {
-		go g.certificates.followFiles(ctx)
-	}
+	go removeUnsignedIncomingIndex(g.directory, g.logger)
+	go g.closeIdleDays(ctx)
 	<-ctx.Done()
 	stopped := make(chan error, 1)
 	go func() { stopped <- group.Wait() }()

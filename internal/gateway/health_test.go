@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/gateway/httpserver"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/health"
@@ -19,7 +20,7 @@ import (
 // readAdmin calls the admin address, without a token.
 func (c *caller) readAdmin(path string) (statusCode int, body string) {
 	c.t.Helper()
-	admin := caller{t: c.t, baseURL: "http://" + c.gateway.adminListener.Addr().String()}
+	admin := caller{t: c.t, baseURL: "http://" + c.gateway.server.GetAdminAddress().String()}
 	response := admin.sendRequest(http.MethodGet, path, nil)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
@@ -69,7 +70,7 @@ func TestMetricsCountCallsAndOutcomes(t *testing.T) {
 func (c *caller) waitForWarning(name string) {
 	c.t.Helper()
 	require.WaitUntil(c.t, time.Minute, "the status names "+name, func() bool {
-		return slices.ContainsFunc(callEndpoint[status](c, http.MethodGet, "/v1/status", nil, http.StatusOK).Problems,
+		return slices.ContainsFunc(callEndpoint[httpserver.Status](c, http.MethodGet, "/v1/status", nil, http.StatusOK).Problems,
 			func(problem health.Problem) bool { return problem.Name == name && problem.Severity == health.Warning })
 	})
 }

@@ -22,7 +22,7 @@ func TestReturnIsNotResolvedAcrossAGapInTheIncomingIndex(t *testing.T) {
 	payee, ambiguous := cluster.startGateway(0), newReturn("a", "1", api.Original{EndToEndID: "shared"})
 	callEndpoint[any](payee, http.MethodPost, "/v1/payments?timeout_ms=3000", ambiguous, http.StatusServiceUnavailable)
 	cluster.missingSequence.Store(0)
-	if err := payee.gateway.server.incoming.WaitUntilCovered(t.Context(), positions[2].Sequence); err != nil {
+	if err := payee.gateway.incoming.WaitUntilCovered(t.Context(), positions[2].Sequence); err != nil {
 		t.Fatal(err)
 	}
 	payee.requireOutcomes("ambiguous_original settled settled", ambiguous,

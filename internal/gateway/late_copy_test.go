@@ -146,7 +146,7 @@ func TestLateCopyFromAStoppedStandbyDoesNotExecuteAfterNotFound(t *testing.T) {
 
 // beginPlainCall sends a payment without a fencing token, apart from the last omittedSize bytes of body.
 func (c *caller) beginPlainCall(body string, omittedSize int) *net.TCPConn {
-	connection, err := net.Dial("tcp", c.gateway.apiListener.Addr().String())
+	connection, err := net.Dial("tcp", c.gateway.directory.Settings.Listen.Gateway)
 	require.NoError(c.t, err)
 	_, err = fmt.Fprintf(connection, "POST /v1/payments?timeout_ms=60000 HTTP/1.1\r\nHost: gateway\r\nConnection: close\r\nExpect: 100-continue\r\n"+
 		"Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", c.token, len(body), body[:len(body)-omittedSize])

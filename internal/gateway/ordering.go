@@ -22,18 +22,17 @@ var errHalted = errors.New("no replica that the gateway reaches has a working qu
 // watchOrdering asks the member's own replica whether it has a quorum. While it has none, only the other replicas
 // can tell a halt from a fault of its links. See journal/settlement-status.md.
 func (g *Gateway) watchOrdering(ctx context.Context) {
-	s := g.server
-	halted := s.health.Register("settlement_halted", health.Critical, haltProblemDelay)
-	getInterval := func() time.Duration { return s.reader.GetEpochs().Latest().StatusInterval }
+	halted := g.health.Register("settlement_halted", health.Critical, haltProblemDelay)
+	getInterval := func() time.Duration { return g.reader.GetEpochs().Latest().StatusInterval }
 	for hadQuorum := true; wait.Sleep(ctx, orderingCheckIntervals*getInterval()) == nil; {
 		ownContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*getInterval())
-		hasQuorum, _ := s.reader.QueryQuorumClaim(ownContext, s.member)
+		hasQuorum, _ := g.reader.QueryQuorumClaim(ownContext, g.member)
 		cancel()
 		ordering := query.OrderingUnknown
 		// One failed check is usual during a restart, which connections to every replica would slow.
 		if !hasQuorum && !hadQuorum {
 			allContext, cancel := context.WithTimeout(ctx, orderingTimeoutIntervals*getInterval())
-			ordering = s.reader.QueryOrdering(allContext)
+			ordering = g.reader.QueryOrdering(allContext)
 			cancel()
 		}
 		if hadQuorum = hasQuorum; ordering == query.OrderingHalted {

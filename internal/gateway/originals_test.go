@@ -46,7 +46,7 @@ func TestInheritedOriginalNeedsNoBlockRead(t *testing.T) {
 	cluster.directories[2].Settings.Gateway.DeferIncomingIndex = true
 	gateway := cluster.startGateway(2)
 	gateway.waitUntilReady()
-	owner := gateway.gateway.server
+	owner := gateway.gateway
 
 	// The scripted cluster has one epoch, so only the reader in indexConfig knows of the removal of member 1.
 	genesis, indexConfig := owner.reader.GetEpochs().Latest(), owner.incoming.Config

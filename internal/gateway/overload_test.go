@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/gateway/httpserver"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -55,7 +56,7 @@ func TestRetriesDoNotLengthenTheBacklog(t *testing.T) {
 					require.NoError(t, response.Body.Close())
 					require.Equal(t, response.Header.Get("Retry-After"), "1")
 				}
-				return callEndpoint[status](gateway, http.MethodGet, "/v1/status", nil, http.StatusOK).UnresolvedCount
+				return callEndpoint[httpserver.Status](gateway, http.MethodGet, "/v1/status", nil, http.StatusOK).UnresolvedCount
 			}
 			// The first attempts are signed and sent, until the window of requests in flight is full.
 			for previous, backlog := 0, getBacklogAfterRetries(); backlog > previous; previous, backlog = backlog, getBacklogAfterRetries() {

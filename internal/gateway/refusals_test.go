@@ -108,7 +108,7 @@ func TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder(t *tes
 // sendBatchAttempt copies the fencing token and the pin of the answer to header.
 func (c *caller) sendBatchAttempt(header http.Header, rows ...api.Payment) (status int) {
 	c.t.Helper()
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "http://"+c.gateway.apiListener.Addr().String()+"/v1/payment-batches?timeout_ms=60000",
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "http://"+c.gateway.directory.Settings.Listen.Gateway+"/v1/payment-batches?timeout_ms=60000",
 		strings.NewReader(formatJSON(api.Batch{Payments: rows})))
 	require.NoError(c.t, err)
 	request.Header, request.Close = header.Clone(), true

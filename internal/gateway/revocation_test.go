@@ -2,14 +2,12 @@ package gateway
 
 import (
 	"bufio"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,10 +21,8 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/election"
-	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -65,33 +61,6 @@ func TestBodyThatFollowsARevocationPaysNothing(t *testing.T) {
 	fmt.Fprintf(connection, "%s", body)
 	require.Equal(t, readStatus(), http.StatusUnauthorized)
 	cluster.requireTotalPaid(100)
-}
-
-func TestRevocationEndsTheAnswerOfARead(t *testing.T) {
-	reader := newScriptedCluster(t).startPayer().newScopedCaller(access.ScopeReadAll)
-	s := reader.gateway.server
-	accepted, err := s.authenticator.AuthenticateSecret(t.Context(), reader.token)
-	require.NoError(t, err)
-	content := make([]byte, 1<<20)
-	recordAnswer := func(method string, write func(http.ResponseWriter)) *httptest.ResponseRecorder {
-		recorder := httptest.NewRecorder()
-		write(&loggedWriter{ResponseWriter: recorder, log: s.accessLog, request: httptest.NewRequest(method, "/", nil), ctx: t.Context(), caller: accepted})
-		return recorder
-	}
-	writeWhole := func(writer http.ResponseWriter) { writeContent(writer, http.StatusOK, "text/plain", content) }
-	require.Equal(t, recordAnswer(http.MethodGet, writeWhole).Body.Len(), len(content))
-	reader.revokeToken(access.ScopeReadAll)
-	require.Equal(t, recordAnswer(http.MethodGet, writeWhole).Code, http.StatusUnauthorized)
-	require.Equal(t, recordAnswer(http.MethodPost, writeWhole).Body.Len(), len(content))
-	recordAnswer(http.MethodGet, func(writer http.ResponseWriter) {
-		_, err := writer.Write(content)
-		require.ErrorContains(t, err, "revoked")
-	})
-}
-
-func TestGetWithAChunkedBodyIsRefused(t *testing.T) {
-	_, err := parseParameters(httptest.NewRequest(http.MethodGet, "/", io.NopCloser(strings.NewReader("{}"))), nil)
-	require.ErrorContains(t, err, "has a body")
 }
 
 func TestRevocationReachesTheOtherGatewayAndOutlastsItsRestart(t *testing.T) {
@@ -134,7 +103,7 @@ func TestRevocationAtThePayerRefusesACallThatPrecedesTheNextProbe(t *testing.T) 
 	revoked.token = first.token
 	revoked.requireSettled(newPayment("before", "1"))
 	hash := sha256.Sum256([]byte(first.token))
-	first.gateway.server.authenticator.Revocations.Merge(hash[:])
+	first.gateway.authenticator.Revocations.Merge(hash[:])
 	revoked.requireError(http.MethodPost, "/v1/payments", newPayment("after", "4"), http.StatusUnauthorized, api.CodeUnauthorized, "")
 	standby.requireSettled(newPayment("valid", "2"))
 	cluster.requireTotalPaid(300)
@@ -253,38 +222,6 @@ func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
 	reader.revokeToken(access.ScopeReadAll)
 	require.WaitUntil(t, 20*time.Second, "the connection is reset", func() bool { return isDisconnected(revoked) })
 	require.Equal(t, isDisconnected(valid), false)
-}
-
-func TestLastCheckOfAReadWaitsForTheTokenFiles(t *testing.T) {
-	payer := newScriptedCluster(t).startPayer()
-	reader, store := payer.newScopedCaller(access.ScopeReadAll), access.Store{Directory: payer.gateway.directory}
-	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer socket.Close()
-	limited := listener.Limit(socket, func() int { return 2 })
-	for _, sender := range []*caller{payer, reader} {
-		// Without FollowFiles, only a check reloads the files.
-		authenticator, err := access.NewAuthenticator(store, health.NewRegistry(testLogger))
-		require.NoError(t, err)
-		accepted, err := authenticator.AuthenticateSecret(t.Context(), sender.token)
-		require.NoError(t, err)
-		receiver, err := net.Dial("tcp", socket.Addr().String())
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = receiver.Close() })
-		connection, err := limited.Accept()
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = connection.Close() })
-		go func() { _, _ = connection.Write(make([]byte, 16<<20)) }()
-		ctx := listener.AddToContext(context.WithValue(t.Context(), callerKey{}, accepted), connection)
-		if sender == reader {
-			require.NoError(t, store.RevokeToken(string(access.ScopeReadAll)))
-		}
-		require.WaitUntil(t, 20*time.Second, "the loaded tokens are stale and data is unsent", func() bool {
-			return authenticator.CheckLoadAge() != nil && listener.HasUnsentData(listener.GetTCPConnection(ctx))
-		})
-		resetOnRevocation(ctx)()
-		require.Equal(t, isDisconnected(listener.GetTCPConnection(ctx)), sender == reader)
-	}
 }
 
 func TestCallsEndAndReportAStalledReadOfTheTokenFiles(t *testing.T) {

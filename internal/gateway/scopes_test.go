@@ -85,7 +85,7 @@ func TestEachScopeReachesAndRevealsOnlyWhatItGrants(t *testing.T) {
 			}
 		}
 	}
-	for _, current := range gateway.gateway.server.listRoutes() {
+	for _, current := range listRoutes() {
 		if !slices.ContainsFunc(listScopedCalls("", position, closedDate), func(call scopedCall) bool { return call.pattern == current.pattern }) {
 			t.Errorf("listScopedCalls has no call of %s", current.pattern)
 		}

@@ -32,7 +32,7 @@ func TestGatewaysThatReachOneReplicaAreNeitherReadyNorCaughtUp(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payer, standby := cluster.startPayer(), cluster.startStandby(1)
 	standby.waitUntilReconciled(payer.requireSettled(newPayment("p", "1")))
-	hasCaughtUpPeer := payer.gateway.server.elector.HasCaughtUpPeer
+	hasCaughtUpPeer := payer.gateway.elector.HasCaughtUpPeer
 	require.WaitUntil(t, time.Minute, "the standby is caught up", hasCaughtUpPeer)
 	for _, stopReplica := range cluster.stopReplica[1:] {
 		stopReplica()

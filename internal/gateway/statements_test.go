@@ -55,7 +55,7 @@ func TestPayeeReadsItsStatementAndVerifiesAReceiptInGo(t *testing.T) {
 func TestStatementThatFailsInTheMiddleIsTruncated(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	gateway := cluster.startPayer()
-	gateway.gateway.server.statements.Timeout = 3 * time.Second
+	gateway.gateway.statements.Timeout = 3 * time.Second
 	var payments []api.Payment
 	for number := range 1000 {
 		payments = append(payments, newPayment(fmt.Sprint("p", number), "1"))

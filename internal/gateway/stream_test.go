@@ -51,7 +51,7 @@ func (c *caller) readStream(parameters string) (ids string, end api.StreamEvent)
 
 // formatStart returns the parameters that start a stream at a position of the gateway's cluster.
 func (c *caller) formatStart(sequence protocol.Sequence, index uint32) string {
-	return fmt.Sprintf("from_sequence=%d&from_index=%d&fingerprint=%x", sequence, index, c.gateway.server.committee.ClusterID[:])
+	return fmt.Sprintf("from_sequence=%d&from_index=%d&fingerprint=%x", sequence, index, c.gateway.server.Committee.ClusterID[:])
 }
 
 func TestStreamSelectsAndResumes(t *testing.T) {
@@ -144,7 +144,7 @@ func TestStreamRefusesTheCursorOfAnotherCluster(t *testing.T) {
 	require.Equal(t, ids, "a")
 
 	plain, scoped := fmt.Sprint("from_sequence=", end.NextSequence), second.newScopedCaller(access.ScopeReadOwn)
-	named := fmt.Sprintf("%s&fingerprint=%x", plain, first.gateway.server.committee.ClusterID[:])
+	named := fmt.Sprintf("%s&fingerprint=%x", plain, first.gateway.server.Committee.ClusterID[:])
 	for _, path := range []string{"/v1/stream?", "/v1/stream/page?"} {
 		scoped.requireError(http.MethodGet, path+plain, nil, http.StatusBadRequest, api.CodeInvalidCursor, "may be from another cluster")
 		scoped.requireError(http.MethodGet, path+named, nil, http.StatusBadRequest, api.CodeInvalidCursor, "is from cluster")

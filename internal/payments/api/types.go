@@ -1,5 +1,5 @@
 // Package api defines the JSON bodies of the gateway's HTTP API, and a client for it.
-// internal/gateway/openapi.yaml is the reference.
+// internal/gateway/httpserver/openapi.yaml is the reference.
 package api
 
 import (

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"context"
@@ -11,38 +11,38 @@ import (
 	"mirova.example/viewsync/internal/support/health"
 )
 
-// status describes one gateway. It holds no payment data.
-type status struct {
+// Status describes one gateway. It holds no payment data.
+type Status struct {
 	Member protocol.MemberID `json:"member"`
 	election.Status
 	DiskLoss checkpoint.DiskLoss `json:"disk_loss"`
 	Problems []health.Problem    `json:"problems"`
 }
 
-func (s *server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
-	writeBody(writer, http.StatusOK, &status{Member: s.member, Status: s.elector.GetStatus(), DiskLoss: s.checkpoints.EstimateDiskLoss(), Problems: s.health.ListProblems()})
+func (s *Server) getStatus(_ context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	writeBody(writer, http.StatusOK, &Status{Member: s.Member, Status: s.Elector.GetStatus(), DiskLoss: s.Checkpoints.EstimateDiskLoss(), Problems: s.Health.ListProblems()})
 	return nil
 }
 
-func (s *server) getMetrics(_ context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) getMetrics(_ context.Context, writer http.ResponseWriter, request *http.Request) error {
 	serveDownload(request, func() (isTruncated bool) {
-		s.health.NewMetricsHandler().ServeHTTP(writer, request)
+		s.Health.NewMetricsHandler().ServeHTTP(writer, request)
 		return http.NewResponseController(writer).Flush() != nil
 	})
 	return nil
 }
 
-func (s *server) checkProblems(context.Context, http.ResponseWriter, *http.Request) error {
-	err := health.CheckReadiness(s.health.ListProblems())
+func (s *Server) checkProblems(context.Context, http.ResponseWriter, *http.Request) error {
+	err := health.CheckReadiness(s.Health.ListProblems())
 	// A problem appears only after a delay, so its absence says nothing about a gateway that has just started.
-	if err == nil && !s.elector.HasCaughtUp() && s.elector.GetStatus().Role != election.RoleStandby {
+	if err == nil && !s.Elector.HasCaughtUp() && s.Elector.GetStatus().Role != election.RoleStandby {
 		return errors.New("the replicas have not confirmed the gateway's outbox since its start")
 	}
 	return err
 }
 
 // newAdminHandler serves, without a token, what a replica's admin address serves for an embedded gateway.
-func (s *server) newAdminHandler() http.Handler {
+func (s *Server) newAdminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
 	for pattern, serve := range map[string]endpoint{"GET /v1/status": s.getStatus, "GET /metrics": s.getMetrics, "GET /readyz": s.checkProblems} {

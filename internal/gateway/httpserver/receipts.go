@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"bytes"
@@ -17,15 +17,15 @@ import (
 const receiptBlockTimeout = 10 * time.Second
 
 // admitReceiptCall takes one of receiptCalls, which the caller must release unless there is an error.
-func (s *server) admitReceiptCall(ctx context.Context) error {
-	err := waitForRateLimit(ctx, s.receiptLimit)
+func (s *Server) admitReceiptCall(ctx context.Context) error {
+	err := waitForRateLimit(ctx, s.ReceiptLimit)
 	if err == nil && !s.receiptCalls.TryAcquire(1) {
 		return api.NewOverloadedError(errors.New("too many calls for receipts are in progress"))
 	}
 	return err
 }
 
-func (s *server) getReceipt(ctx context.Context, x *exchange) error {
+func (s *Server) getReceipt(ctx context.Context, x *exchange) error {
 	if err := s.admitReceiptCall(ctx); err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (s *server) getReceipt(ctx context.Context, x *exchange) error {
 	})
 }
 
-func (s *server) getReceiptAt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) getReceiptAt(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	position, err := api.ParsePosition(getPathValue(request, "position"))
 	if err != nil {
 		return newInvalidError(err)
@@ -60,7 +60,7 @@ func (s *server) getReceiptAt(ctx context.Context, writer http.ResponseWriter, r
 }
 
 // readPaymentAt returns no payment if position is not in the order, or holds another kind of instruction.
-func (s *server) readPaymentAt(ctx context.Context, position api.Position) (*query.Entry, *api.OrderedPayment, error) {
+func (s *Server) readPaymentAt(ctx context.Context, position api.Position) (*query.Entry, *api.OrderedPayment, error) {
 	head, err := s.orderBarrier(ctx)
 	if err != nil || position.Sequence > head {
 		return nil, nil, err
@@ -69,7 +69,7 @@ func (s *server) readPaymentAt(ctx context.Context, position api.Position) (*que
 	err = s.receiptWorkers.RunTask(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, receiptBlockTimeout)
 		defer cancel()
-		entries, _, err := s.reader.ReadEntries(ctx, position.Sequence, position.Sequence)
+		entries, _, err := s.Reader.ReadEntries(ctx, position.Sequence, position.Sequence)
 		if uint64(position.Index) < uint64(len(entries)) {
 			// A copy lets the block be freed.
 			entry = new(entries[position.Index])
@@ -80,14 +80,14 @@ func (s *server) readPaymentAt(ctx context.Context, position api.Position) (*que
 	if err != nil || entry == nil {
 		return nil, nil, err
 	}
-	ordered, err := api.DecodeEntry(entry, s.currency)
+	ordered, err := api.DecodeEntry(entry, s.Currency)
 	return entry, ordered, err
 }
 
-func (s *server) issueReceipt(ctx context.Context, entry *query.Entry, ordered *api.OrderedPayment) (*receipt.Receipt, error) {
-	attestation, err := s.reader.CollectAttestations(ctx, entry)
+func (s *Server) issueReceipt(ctx context.Context, entry *query.Entry, ordered *api.OrderedPayment) (*receipt.Receipt, error) {
+	attestation, err := s.Reader.CollectAttestations(ctx, entry)
 	if err != nil {
 		return nil, fmt.Errorf("collect attestations: %w", err)
 	}
-	return receipt.New(s.committee, ordered, attestation), nil
+	return receipt.New(s.Committee, ordered, attestation), nil
 }

@@ -1,4 +1,6 @@
-package gateway
+// Package httpserver is the HTTP API of a gateway, as openapi.yaml describes it. It authorizes, limits and decodes
+// requests, and runs those that need the paying session at the gateway that holds it.
+package httpserver
 
 import (
 	"cmp"
@@ -15,10 +17,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/election"
-	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -61,34 +63,67 @@ const (
 //go:embed openapi.yaml
 var openAPIDocument []byte
 
-// server is the HTTP API of one member.
-type server struct {
-	committee   *protocol.Committee
-	currency    payment.Currency
-	member      protocol.MemberID
-	elector     *election.Elector
-	client      *client.Client
-	incoming    *incomingindex.Index
-	checkpoints *checkpoint.Monitor
-	reader      *query.Reader
-	statements  *statement.Source
-	logger      *slog.Logger
-	health      *health.Registry
-	metrics     *callMetrics
+// Config holds the parts of a gateway that serve requests. The caller runs their background tasks.
+type Config struct {
+	Directory *config.Directory
+	// AdminAddress, unless it is empty, serves Health without a token.
+	AdminAddress string
+	// Committee is that of the first epoch.
+	Committee *protocol.Committee
+	Currency  payment.Currency
+	Member    protocol.MemberID
 
-	returns        *returns.Resolver
+	Client      *client.Client
+	Reader      *query.Reader
+	Elector     *election.Elector
+	Returns     *returns.Resolver
+	Statements  *statement.Source
+	Checkpoints *checkpoint.Monitor
+
+	Authenticator *access.Authenticator
+	AccessLog     *access.Log
+	// MaxReceiptRequests bounds the requests for receipts that are in progress.
+	MaxReceiptRequests int
+	Health             *health.Registry
+	Logger             *slog.Logger
+}
+
+// Server is the HTTP API of one member.
+type Server struct {
+	Config
+	// ReadLimit applies to lookups and balances, and ReceiptLimit to receipts and day reports.
+	ReadLimit, ReceiptLimit *rate.Limiter
+
+	*listeners
+	metrics        *callMetrics
 	receiptCalls   *semaphore.Weighted
 	receiptWorkers *workerpool.Pool
-
-	authenticator *access.Authenticator
-	accessLog     *access.Log
-
 	batchBytes     *semaphore.Weighted
 	decodedBytes   *semaphore.Weighted
 	streamSlots    *semaphore.Weighted
 	statementSlots *semaphore.Weighted
-	readLimit      *rate.Limiter
-	receiptLimit   *rate.Limiter
+}
+
+// Listen binds the addresses in config. The caller must then call Run.
+func Listen(config Config) (*Server, error) {
+	bound, err := bindListeners(&config)
+	if err != nil {
+		return nil, err
+	}
+	receiptsBusy := api.NewOverloadedError(fmt.Errorf("%d requests are reading blocks for receipts", receiptWorkerCount))
+	return &Server{
+		Config:         config,
+		ReadLimit:      rate.NewLimiter(readsPerSecond, readsPerSecond/10),
+		ReceiptLimit:   rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10),
+		listeners:      bound,
+		metrics:        newCallMetrics(config.Health.Metrics),
+		receiptCalls:   semaphore.NewWeighted(int64(config.MaxReceiptRequests)),
+		receiptWorkers: workerpool.New(receiptWorkerCount, receiptsBusy),
+		batchBytes:     semaphore.NewWeighted(batchBudget),
+		decodedBytes:   semaphore.NewWeighted(decodedBudget),
+		streamSlots:    semaphore.NewWeighted(maxStreams),
+		statementSlots: semaphore.NewWeighted(maxStatements),
+	}, nil
 }
 
 // endpoint serves one route. ctx ends after the caller's timeout. If it returns an error, it has not
@@ -109,7 +144,7 @@ type route struct {
 	parameters []string
 }
 
-func (s *server) listRoutes() []route {
+func (s *Server) listRoutes() []route {
 	fence := []string{fenceParameter}
 	return []route{
 		{pattern: "POST /v1/payments", scope: access.ScopePay, serveAtPayer: s.submitPayment, parameters: fence},
@@ -136,16 +171,14 @@ func (s *server) listRoutes() []route {
 	}
 }
 
-func (s *server) newHandler() http.Handler {
-	s.decodedBytes = semaphore.NewWeighted(decodedBudget)
-	s.batchBytes, s.streamSlots = semaphore.NewWeighted(batchBudget), semaphore.NewWeighted(maxStreams)
-	s.readLimit, s.receiptLimit = rate.NewLimiter(readsPerSecond, readsPerSecond/10), rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10)
-	s.statementSlots = semaphore.NewWeighted(maxStatements)
+func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	for _, current := range append(s.listRoutes(), route{pattern: "/", scope: access.ScopeAny, serve: refuseUnknownRoute}) {
 		recordCall := s.metrics.newCallRecorder(current.pattern)
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			logged := &loggedWriter{ResponseWriter: writer, log: s.accessLog, request: request, start: time.Now()}
+			logged := &loggedWriter{ResponseWriter: writer, log: s.AccessLog, request: request, start: time.Now()}
+			// A proxy's cache would repeat a 404 that is no longer true, and show a payment without checking a token.
+			writer.Header().Set("Cache-Control", "no-store")
 			if err := s.serveRoute(&current, logged, request); err != nil {
 				discardRefusedBody(request, err)
 				writeError(logged, err)
@@ -188,7 +221,7 @@ func parseTimeout(request *http.Request, parameterNames []string) (time.Duration
 	return time.Duration(timeout) * time.Millisecond, err
 }
 
-func (s *server) serveRoute(current *route, writer *loggedWriter, request *http.Request) error {
+func (s *Server) serveRoute(current *route, writer *loggedWriter, request *http.Request) error {
 	timeout, parameterError := parseTimeout(request, current.parameters)
 	var cancel context.CancelFunc
 	writer.ctx, cancel = context.WithTimeout(request.Context(), cmp.Or(timeout, defaultTimeout))
@@ -219,7 +252,7 @@ func getOpenAPIDocument(_ context.Context, writer http.ResponseWriter, _ *http.R
 	return nil
 }
 
-func (s *server) checkReadiness(ctx context.Context, x *exchange) error {
+func (s *Server) checkReadiness(ctx context.Context, x *exchange) error {
 	term, err := s.waitForTerm(ctx, x)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ var openFailures = map[payment.Reason]string{
 }
 
 // openAccount also reads the balance, which tells a retry from a conflict with another member.
-func (s *server) openAccount(ctx context.Context, x *exchange) error {
+func (s *Server) openAccount(ctx context.Context, x *exchange) error {
 	var body api.AccountRequest
 	if err := decodeBody(x.body, &body); err != nil {
 		return err
@@ -60,9 +60,9 @@ func (s *server) openAccount(ctx context.Context, x *exchange) error {
 }
 
 // getAccount orders a read, which therefore follows every payment that was saved before the request.
-func (s *server) getAccount(ctx context.Context, x *exchange) error {
+func (s *Server) getAccount(ctx context.Context, x *exchange) error {
 	accountID := getPathValue(x.request, "account")
-	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
+	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
 		return err
 	}
 	record, err := s.readBalance(ctx, x, accountID)
@@ -76,7 +76,7 @@ func (s *server) getAccount(ctx context.Context, x *exchange) error {
 	return err
 }
 
-func (s *server) setAccountStatus(ctx context.Context, x *exchange) error {
+func (s *Server) setAccountStatus(ctx context.Context, x *exchange) error {
 	var body api.AccountStatusRequest
 	if err := decodeBody(x.body, &body); err != nil {
 		return err
@@ -129,7 +129,7 @@ func parseStatusSequence(request *http.Request) (sequence uint64, isPresent bool
 }
 
 // decodeAccount returns the answer for the result of an instruction that read or changed an account.
-func (s *server) decodeAccount(x *exchange, accountID string, record *outgoingindex.Record) (*api.Account, error) {
+func (s *Server) decodeAccount(x *exchange, accountID string, record *outgoingindex.Record) (*api.Account, error) {
 	result, err := payment.DecodeResult(record.Result)
 	switch {
 	case err != nil:
@@ -148,7 +148,7 @@ func (s *server) decodeAccount(x *exchange, accountID string, record *outgoingin
 	return s.describeAccount(x, accountID, result, record), nil
 }
 
-func (s *server) readBalance(ctx context.Context, x *exchange, accountID string) (*outgoingindex.Record, error) {
+func (s *Server) readBalance(ctx context.Context, x *exchange, accountID string) (*outgoingindex.Record, error) {
 	read, err := payment.AppendReadBalance(nil, accountID)
 	if err != nil {
 		return nil, newInvalidError(err)
@@ -165,13 +165,13 @@ func (s *server) readBalance(ctx context.Context, x *exchange, accountID string)
 }
 
 // describeAccount includes the balance only if the caller may read balances.
-func (s *server) describeAccount(x *exchange, accountID string, result payment.Result, record *outgoingindex.Record) *api.Account {
+func (s *Server) describeAccount(x *exchange, accountID string, result payment.Result, record *outgoingindex.Record) *api.Account {
 	account := &api.Account{
-		Account: payment.NormalizeAccountID(accountID), Currency: s.currency.Code,
+		Account: payment.NormalizeAccountID(accountID), Currency: s.Currency.Code,
 		Status: result.AccountStatus.String(), Position: api.Position{Sequence: record.Sequence, Index: record.Index},
 	}
 	if x.hasScope(access.ScopeReadOwn) {
-		account.Balance = s.currency.FormatAmount(result.Balance)
+		account.Balance = s.Currency.FormatAmount(result.Balance)
 	}
 	return account
 }

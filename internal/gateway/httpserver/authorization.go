@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"context"
@@ -26,16 +26,16 @@ func getCaller(ctx context.Context) *access.Caller { return ctx.Value(callerKey{
 func canReadAll(ctx context.Context) bool { return getCaller(ctx).HasScope(access.ScopeReadAll) }
 
 // isParty reports whether the gateway's member sent or received ordered.
-func (s *server) isParty(ordered *api.OrderedPayment) bool {
-	return ordered.Member == s.member || ordered.CreditorMember != nil && *ordered.CreditorMember == s.member
+func (s *Server) isParty(ordered *api.OrderedPayment) bool {
+	return ordered.Member == s.Member || ordered.CreditorMember != nil && *ordered.CreditorMember == s.Member
 }
 
 // authorizeCall returns writer.ctx with its caller, if the token has a scope of current.
-func (s *server) authorizeCall(writer *loggedWriter, request *http.Request, current *route) (context.Context, error) {
+func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, current *route) (context.Context, error) {
 	var caller *access.Caller
 	if scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		var err error
-		if caller, err = s.authenticator.AuthenticateSecret(writer.ctx, secret); err != nil {
+		if caller, err = s.Authenticator.AuthenticateSecret(writer.ctx, secret); err != nil {
 			return nil, refuseCaller(writer, err)
 		}
 	}
@@ -79,8 +79,8 @@ func recheckToken(writer http.ResponseWriter) error {
 }
 
 // confirmToken is recheckToken after a starting or resumed gateway has learned of the revocations at the others.
-func (s *server) confirmToken(ctx context.Context, writer http.ResponseWriter) error {
-	if err := s.elector.WaitForRevocations(ctx); err != nil {
+func (s *Server) confirmToken(ctx context.Context, writer http.ResponseWriter) error {
+	if err := s.Elector.WaitForRevocations(ctx); err != nil {
 		return err
 	}
 	return recheckToken(writer)

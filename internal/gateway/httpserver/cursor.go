@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -22,20 +22,20 @@ const (
 	cursorSize       = cursorPrefixSize + 8 + 4
 )
 
-func (s *server) formatCursor(position api.Position) string {
+func (s *Server) formatCursor(position api.Position) string {
 	var cursor [cursorSize]byte
-	copy(cursor[:], s.committee.ClusterID[:cursorPrefixSize])
+	copy(cursor[:], s.Committee.ClusterID[:cursorPrefixSize])
 	binary.BigEndian.PutUint64(cursor[cursorPrefixSize:], uint64(position.Sequence))
 	binary.BigEndian.PutUint32(cursor[cursorPrefixSize+8:], position.Index)
 	return hex.EncodeToString(cursor[:])
 }
 
-func (s *server) parseCursor(text string) (api.Position, error) {
+func (s *Server) parseCursor(text string) (api.Position, error) {
 	cursor, err := hex.DecodeString(text)
 	if err != nil || len(cursor) != cursorSize {
 		return api.Position{}, newCursorError("cursor is %.60q, expected the cursor of a stream event", text)
 	}
-	if actual, expected := [cursorPrefixSize]byte(cursor), [cursorPrefixSize]byte(s.committee.ClusterID[:]); actual != expected {
+	if actual, expected := [cursorPrefixSize]byte(cursor), [cursorPrefixSize]byte(s.Committee.ClusterID[:]); actual != expected {
 		return api.Position{}, newCursorError("the cursor is from cluster %x, but this is cluster %x", actual, expected)
 	}
 	return api.Position{
@@ -49,9 +49,9 @@ func newCursorError(format string, arguments ...any) error {
 }
 
 // parseStart returns the first position that a stream call selects.
-func (s *server) parseStart(parameters url.Values) (api.Position, error) {
-	if actual := parameters.Get("fingerprint"); parameters.Has("fingerprint") && !strings.EqualFold(actual, hex.EncodeToString(s.committee.ClusterID[:])) {
-		return api.Position{}, newCursorError("the position is from cluster %.64q, but this is cluster %x", actual, s.committee.ClusterID[:])
+func (s *Server) parseStart(parameters url.Values) (api.Position, error) {
+	if actual := parameters.Get("fingerprint"); parameters.Has("fingerprint") && !strings.EqualFold(actual, hex.EncodeToString(s.Committee.ClusterID[:])) {
+		return api.Position{}, newCursorError("the position is from cluster %.64q, but this is cluster %x", actual, s.Committee.ClusterID[:])
 	}
 	if parameters.Has("cursor") {
 		if parameters.Has("from_sequence") || parameters.Has("from_index") {
@@ -70,7 +70,7 @@ func (s *server) parseStart(parameters url.Values) (api.Position, error) {
 
 // checkStart refuses a position that no event of this cluster leads to, since a stream from there
 // would skip payments. head is a block that was committed after the call began.
-func (s *server) checkStart(ctx context.Context, start api.Position, head protocol.Sequence) error {
+func (s *Server) checkStart(ctx context.Context, start api.Position, head protocol.Sequence) error {
 	if start.Sequence > head {
 		return newCursorError("the stream would start at sequence %d, but this cluster has only reached sequence %d", start.Sequence, head)
 	}
@@ -78,7 +78,7 @@ func (s *server) checkStart(ctx context.Context, start api.Position, head protoc
 	if start.Index == 0 || !canReadAll(ctx) {
 		return nil
 	}
-	entries, _, err := s.reader.ReadEntries(ctx, start.Sequence, start.Sequence)
+	entries, _, err := s.Reader.ReadEntries(ctx, start.Sequence, start.Sequence)
 	if err == nil && uint64(start.Index) > uint64(len(entries)) {
 		return newCursorError("the stream would start at index %d, but block %d executed %d instructions", start.Index, start.Sequence, len(entries))
 	}

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -51,9 +51,9 @@ func parseLookup(request *http.Request) (*lookup, error) {
 	return parsed, nil
 }
 
-func (s *server) findPayment(ctx context.Context, x *exchange, selected *lookup) (dispatch.Outcome, error) {
+func (s *Server) findPayment(ctx context.Context, x *exchange, selected *lookup) (dispatch.Outcome, error) {
 	if x.route.Term == nil {
-		if record := s.elector.FindUndatedRecord(ctx, selected.subject); record != nil {
+		if record := s.Elector.FindUndatedRecord(ctx, selected.subject); record != nil {
 			return dispatch.Outcome{State: dispatch.StateRepeated, Record: record}, nil
 		}
 	}
@@ -65,21 +65,21 @@ func (s *server) findPayment(ctx context.Context, x *exchange, selected *lookup)
 	if err != nil || found.State != dispatch.StatePending || !selected.isFencing {
 		return found, err
 	}
-	if err := s.elector.CheckGeneration(ctx, term); err != nil {
+	if err := s.Elector.CheckGeneration(ctx, term); err != nil {
 		return found, fmt.Errorf("the payment is pending unless another gateway has made it, and %w", err)
 	}
 	return found, nil
 }
 
 // newAbsentError returns the response to a lookup that has found no payment.
-func (s *server) newAbsentError(selected *lookup) error {
+func (s *Server) newAbsentError(selected *lookup) error {
 	message := "no payment with this identifier has executed or is pending, unless it had a date and executed before the duplicate window"
 	switch {
 	case selected.violation != nil:
 		return newInvalidError(selected.violation)
 	case !selected.isFencing:
 		message = "the gateway knows no payment with this identifier, but with fence=false an earlier request may have executed it or may still"
-	case selected.subject.Kind == payment.SubjectUETR && s.committee.Version == protocol.Version1:
+	case selected.subject.Kind == payment.SubjectUETR && s.Committee.Version == protocol.Version1:
 		message = "no recorded or pending payment has this UETR, but one may have executed: " +
 			"protocol version 1, in which this cluster began, stored a UETR only if it was the payment's ID, and a dated payment leaves " +
 			"the duplicate window; look the payment up by its ID, which is its TxId in pacs.008"
@@ -88,7 +88,7 @@ func (s *server) newAbsentError(selected *lookup) error {
 }
 
 // servePayment looks up the payment that the request names, and responds with what describe makes of it.
-func (s *server) servePayment(ctx context.Context, x *exchange, describe func(*query.Entry, *api.OrderedPayment) (any, error)) error {
+func (s *Server) servePayment(ctx context.Context, x *exchange, describe func(*query.Entry, *api.OrderedPayment) (any, error)) error {
 	selected, err := parseLookup(x.request)
 	if err != nil {
 		return err
@@ -106,9 +106,9 @@ func (s *server) servePayment(ctx context.Context, x *exchange, describe func(*q
 	record := found.Record
 	entry := &query.Entry{
 		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time),
-		Member: s.member, Instruction: record.Instruction, Result: record.Result,
+		Member: s.Member, Instruction: record.Instruction, Result: record.Result,
 	}
-	ordered, err := api.DecodeEntry(entry, s.currency)
+	ordered, err := api.DecodeEntry(entry, s.Currency)
 	if err != nil {
 		return err
 	}
@@ -120,8 +120,8 @@ func (s *server) servePayment(ctx context.Context, x *exchange, describe func(*q
 	return nil
 }
 
-func (s *server) getPayment(ctx context.Context, x *exchange) error {
-	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
+func (s *Server) getPayment(ctx context.Context, x *exchange) error {
+	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
 		return err
 	}
 	return s.servePayment(ctx, x, func(_ *query.Entry, ordered *api.OrderedPayment) (any, error) { return ordered, nil })

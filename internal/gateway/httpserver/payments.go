@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -68,15 +68,15 @@ func (t *transfers) parseRow(index int, currency payment.Currency, isLiquidity b
 	return nil
 }
 
-func (s *server) submitPayment(ctx context.Context, x *exchange) error {
+func (s *Server) submitPayment(ctx context.Context, x *exchange) error {
 	return s.submitTransfer(ctx, x, false)
 }
 
-func (s *server) moveLiquidity(ctx context.Context, x *exchange) error {
+func (s *Server) moveLiquidity(ctx context.Context, x *exchange) error {
 	return s.submitTransfer(ctx, x, true)
 }
 
-func (s *server) submitTransfer(ctx context.Context, x *exchange, isLiquidity bool) error {
+func (s *Server) submitTransfer(ctx context.Context, x *exchange, isLiquidity bool) error {
 	submitted := &transfers{payments: make([]api.Payment, 1)}
 	if err := decodeBody(x.body, &submitted.payments[0]); err != nil {
 		return err
@@ -84,7 +84,7 @@ func (s *server) submitTransfer(ctx context.Context, x *exchange, isLiquidity bo
 	return s.executeSingle(ctx, x, submitted, isLiquidity)
 }
 
-func (s *server) cancelPayment(ctx context.Context, x *exchange) error {
+func (s *Server) cancelPayment(ctx context.Context, x *exchange) error {
 	var cancelled api.Payment
 	if err := decodeBody(x.body, &cancelled); err != nil {
 		return err
@@ -103,8 +103,8 @@ func (s *server) cancelPayment(ctx context.Context, x *exchange) error {
 	return s.executeSingle(ctx, x, &transfers{payments: []api.Payment{cancelled}}, cancelled.IsLiquidity())
 }
 
-func (s *server) executeSingle(ctx context.Context, x *exchange, submitted *transfers, isLiquidity bool) error {
-	if err := submitted.parseRows(s.currency, isLiquidity); err != nil {
+func (s *Server) executeSingle(ctx context.Context, x *exchange, submitted *transfers, isLiquidity bool) error {
+	if err := submitted.parseRows(s.Currency, isLiquidity); err != nil {
 		return err
 	}
 	outcomes, err := s.executeTransfers(ctx, x, submitted)
@@ -119,7 +119,7 @@ func (s *server) executeSingle(ctx context.Context, x *exchange, submitted *tran
 	return nil
 }
 
-func (s *server) submitBatch(ctx context.Context, x *exchange) error {
+func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 	bodySize := int64(len(x.body))
 	if s.decodedBytes.Acquire(ctx, bodySize) != nil {
 		return api.NewOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
@@ -138,7 +138,7 @@ func (s *server) submitBatch(ctx context.Context, x *exchange) error {
 		releaseDecodedBytes()
 		x.releaseBody()
 	}}
-	if err := submitted.parseRows(s.currency, false); err != nil {
+	if err := submitted.parseRows(s.Currency, false); err != nil {
 		return err
 	}
 	outcomes, err := s.executeTransfers(ctx, x, submitted)
@@ -149,7 +149,7 @@ func (s *server) submitBatch(ctx context.Context, x *exchange) error {
 	return nil
 }
 
-func (s *server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
+func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
 	if err := s.checkNewIDs(ctx, x, submitted); err != nil {
 		return nil, err
 	}
@@ -166,7 +166,7 @@ func (s *server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 }
 
 // checkNewIDs applies payment.ValidateNewPaymentID to each ID, unless an earlier release has saved it in exactly that spelling.
-func (s *server) checkNewIDs(ctx context.Context, x *exchange, submitted *transfers) error {
+func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transfers) error {
 	for index := range submitted.payments {
 		paymentID := submitted.payments[index].ID
 		violation := payment.ValidateNewPaymentID(paymentID)
@@ -189,10 +189,10 @@ func (s *server) checkNewIDs(ctx context.Context, x *exchange, submitted *transf
 	return nil
 }
 
-func (s *server) dispatchTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]dispatch.Outcome, error) {
+func (s *Server) dispatchTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]dispatch.Outcome, error) {
 	if x.route.Term == nil {
-		if known := s.elector.FindKnownOutcomes(ctx, submitted.rows); known != nil {
-			if err := s.elector.WaitForRevocations(ctx); err != nil {
+		if known := s.Elector.FindKnownOutcomes(ctx, submitted.rows); known != nil {
+			if err := s.Elector.WaitForRevocations(ctx); err != nil {
 				return nil, dispatch.MarkUnknown(err)
 			}
 			return known, x.attempt.VerifyCaller(ctx)
@@ -214,7 +214,7 @@ func (s *server) dispatchTransfers(ctx context.Context, x *exchange, submitted *
 		submitted.releaseBudgets()
 	}
 	batch := &returns.Batch{Payments: submitted.payments, Returns: submitted.returns, Rows: submitted.rows, BodySize: int64(len(x.body))}
-	return s.returns.Execute(ctx, term, batch, &x.attempt)
+	return s.Returns.Execute(ctx, term, batch, &x.attempt)
 }
 
 func newOutcome(paymentID string, result *dispatch.Outcome) api.Outcome {

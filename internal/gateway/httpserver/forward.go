@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"context"
@@ -89,7 +89,7 @@ func (b *responseBuffer) Write(data []byte) (int, error) {
 type standbyKey struct{}
 
 // newStandbyHandler serves the requests of the member's other gateways.
-func (s *server) newStandbyHandler() http.Handler {
+func (s *Server) newStandbyHandler() http.Handler {
 	mux := http.NewServeMux()
 	for _, current := range s.listRoutes() {
 		if current.serveAtPayer != nil {
@@ -97,7 +97,7 @@ func (s *server) newStandbyHandler() http.Handler {
 		}
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		standby := s.elector.AuthenticateStandby(writer, request)
+		standby := s.Elector.AuthenticateStandby(writer, request)
 		switch {
 		case standby == nil:
 		case request.URL.Path == election.ProbePath:
@@ -109,7 +109,7 @@ func (s *server) newStandbyHandler() http.Handler {
 }
 
 // serveForwarded runs the endpoint of current for a standby, which has authorized and logged the request.
-func (s *server) serveForwarded(current *route, writer http.ResponseWriter, request *http.Request) {
+func (s *Server) serveForwarded(current *route, writer http.ResponseWriter, request *http.Request) {
 	standby := request.Context().Value(standbyKey{}).(*election.StandbyRequest)
 	buffer := &responseBuffer{election.Response{Header: http.Header{}}}
 	x := &exchange{writer: buffer, request: request, standby: standby, route: election.Route{Term: standby.GetTerm()}}
@@ -130,7 +130,7 @@ func (s *server) serveForwarded(current *route, writer http.ResponseWriter, requ
 	standby.WriteResponse(&buffer.response)
 }
 
-func (s *server) runForwardedEndpoint(current *route, x *exchange) error {
+func (s *Server) runForwardedEndpoint(current *route, x *exchange) error {
 	ctx, cancel := context.WithTimeout(x.request.Context(), x.standby.GetTimeout())
 	defer cancel()
 	return s.receiveRequest(ctx, current, x, func(ctx context.Context) error {

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -12,7 +12,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/statement"
-	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -33,7 +32,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-func (s *server) parseStatementRequest(request *http.Request) (statement.Request, error) {
+func (s *Server) parseStatementRequest(request *http.Request) (statement.Request, error) {
 	parameters := request.URL.Query()
 	if !parameters.Has("format") {
 		parameters.Set("format", string(statement.FormatCSV))
@@ -48,11 +47,11 @@ func (s *server) parseStatementRequest(request *http.Request) (statement.Request
 	}
 	isResumable, err := parseBoolean(parameters, "resumable")
 	return statement.Request{
-		Genesis: s.committee, Currency: s.currency, Member: s.member, Date: date, Format: format, Cursor: parameters.Get("cursor"), HasCursorLines: isResumable,
+		Genesis: s.Committee, Currency: s.Currency, Member: s.Member, Date: date, Format: format, Cursor: parameters.Get("cursor"), HasCursorLines: isResumable,
 	}, err
 }
 
-func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) getStatement(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	selected, err := s.parseStatementRequest(request)
 	if err != nil {
 		return err
@@ -81,7 +80,7 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 	stopTimeout := context.AfterFunc(ctx, func() { cancel(errStatementTimeout) })
 	writeStatement := func(output io.Writer) (int64, error) {
 		counter := &countingWriter{output: output, beforeWrite: func() { stopTimeout() }}
-		err := s.statements.WriteStatement(writeContext, counter, selected, head)
+		err := s.Statements.WriteStatement(writeContext, counter, selected, head)
 		head.ReadLater = nil // A second pass must end where the first one did.
 		if err != nil && counter.size == 0 && errors.Is(context.Cause(writeContext), errStatementTimeout) {
 			err = errStatementTimeout
@@ -102,7 +101,7 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 		}
 		if isTruncated = err != nil && output.hasBegun; isTruncated {
 			// The cursor in err holds balances, which the log must not.
-			s.logger.Warn("statement aborted", "token", output.caller.TokenName, "path", request.URL.Path, "error", cmp.Or(errors.Unwrap(err), err))
+			s.Logger.Warn("statement aborted", "token", output.caller.TokenName, "path", request.URL.Path, "error", cmp.Or(errors.Unwrap(err), err))
 		}
 		return isTruncated
 	})
@@ -114,8 +113,4 @@ func (s *server) getStatement(ctx context.Context, writer http.ResponseWriter, r
 		return newCursorError("%v", err)
 	}
 	return err
-}
-
-func (g *Gateway) fillIndex(ctx context.Context) {
-	g.server.statements.FillIndex(ctx, query.NewReplicaReader(g.client.GetEpochs(), g.client.Query, g.server.member))
 }

@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"bufio"
@@ -13,7 +13,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -28,8 +27,8 @@ const (
 	progressInterval = 4 * time.Second
 	// headInterval is the time without a block after which a stream asks whether the cluster is really idle.
 	headInterval = 15 * time.Second
-	// maxStallTime ends a stream that cannot read a block that is known to exist.
-	maxStallTime = 30 * time.Second
+	// MaxStallTime ends a stream or statement that cannot read a block that is known to exist.
+	MaxStallTime = 30 * time.Second
 
 	streamBufferSize = 64 << 10
 
@@ -38,9 +37,10 @@ const (
 
 // selection is the payments that a call of GET /v1/stream or GET /v1/stream/page asks for.
 type selection struct {
-	*server
-	caller *access.Caller
-	start  api.Position
+	*Server
+	// checkCaller returns an error once the caller's token has ended.
+	checkCaller func(context.Context) error
+	start       api.Position
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
 	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
@@ -67,7 +67,7 @@ func parseBoolean(parameters url.Values, name string) (bool, error) {
 }
 
 // serveSelection validates the selection in parameters and holds a stream slot while serve runs.
-func (s *server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
+func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
 	start, startError := s.parseStart(parameters)
 	isIncoming, incomingError := parseBoolean(parameters, "incoming")
 	if err := cmp.Or(startError, incomingError); err != nil {
@@ -85,24 +85,28 @@ func (s *server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if err := s.checkStart(ctx, start, head); err != nil {
 		return err
 	}
-	selected := &selection{server: s, caller: getCaller(ctx), start: start, readEntries: s.reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	selected := &selection{Server: s, start: start, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	caller := getCaller(ctx)
+	selected.checkCaller = func(ctx context.Context) error {
+		return cmp.Or(s.Elector.WaitForRevocations(ctx), caller.CheckToken(ctx))
+	}
 	if isIncoming || !canReadAll(ctx) {
-		selected.readEntries = s.statements.NewPaymentReader(isIncoming).ReadEntries
+		selected.readEntries = s.Statements.NewPaymentReader(isIncoming).ReadEntries
 	}
 	return serve(selected)
 }
 
 // orderBarrier is readHead within the rate limit of reads.
-func (s *server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
-	if err := waitForRateLimit(ctx, s.readLimit); err != nil {
+func (s *Server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
+	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
 		return 0, err
 	}
 	return s.readHead(ctx)
 }
 
 // readHead orders a read without the paying session, which a stream must not take from another gateway.
-func (s *server) readHead(ctx context.Context) (protocol.Sequence, error) {
-	reply, err := s.client.Submit(ctx, payment.AppendReadPayer(nil))
+func (s *Server) readHead(ctx context.Context) (protocol.Sequence, error) {
+	reply, err := s.Client.Submit(ctx, payment.AppendReadPayer(nil))
 	if err != nil {
 		return 0, err
 	}
@@ -114,10 +118,10 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
 		return nil, nil
 	}
-	return api.DecodeEntry(entry, s.currency)
+	return api.DecodeEntry(entry, s.Currency)
 }
 
-func (s *server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	parameters := request.URL.Query()
 	limit, err := parseInteger(parameters, "limit", defaultPageLimit, 1, api.MaxBatchPayments)
 	if err != nil {
@@ -155,7 +159,7 @@ func (s *selection) readPayments(ctx context.Context, limit int) (payments []*ap
 	return payments, next, nil
 }
 
-func (s *server) streamPayments(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) streamPayments(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	parameters := request.URL.Query()
 	isFollowing, err := parseBoolean(parameters, "follow")
 	if err != nil {
@@ -198,7 +202,7 @@ func (s *stream) run(ctx context.Context) error {
 				return err
 			}
 		}
-		timeout, isAtHead := maxStallTime, next.Sequence > s.existingSequence
+		timeout, isAtHead := MaxStallTime, next.Sequence > s.existingSequence
 		// A block that too few replicas hold times out like one that does not exist yet.
 		if isAtHead && time.Since(idleSince) >= headInterval {
 			s.refreshHead(ctx)
@@ -215,7 +219,7 @@ func (s *stream) run(ctx context.Context) error {
 		page, following, err := s.readEntries(pageContext, next.Sequence, last)
 		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
-		if err := cmp.Or(s.elector.WaitForRevocations(ctx), s.caller.CheckToken(ctx)); err != nil {
+		if err := s.checkCaller(ctx); err != nil {
 			return err
 		}
 		if entries = page; err == nil {

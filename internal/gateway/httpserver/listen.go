@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 	"os"
 	"time"
 
-	"mirova.example/viewsync/client"
+	"golang.org/x/sync/errgroup"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
@@ -39,8 +39,8 @@ type listeners struct {
 	certificates  *certificateSource
 }
 
-// getAdvertisedURL returns where the member's other gateways reach this one.
-func getAdvertisedURL(settings config.Settings) (string, error) {
+// GetAdvertisedURL returns where the member's other gateways reach this one.
+func GetAdvertisedURL(settings config.Settings) (string, error) {
 	hostName, err := os.Hostname()
 	advertised := cmp.Or(settings.Gateway.AdvertiseAddress, api.GetDialAddress(settings.Listen.Gateway, hostName))
 	if settings.Gateway.TLSCertificate != "" {
@@ -54,32 +54,53 @@ func getAdvertisedURL(settings config.Settings) (string, error) {
 	return "http://" + advertised, nil
 }
 
-func bindListeners(directory *config.Directory, connection *client.Client, options Options) (_ *listeners, err error) {
-	getLimits := func() listener.Limits { return listener.GetLimits(connection.GetEpochs()) }
+func bindListeners(parts *Config) (_ *listeners, err error) {
+	settings := &parts.Directory.Settings
+	getLimits := func() listener.Limits { return listener.GetLimits(parts.Client.GetEpochs()) }
 	go listener.GrowDescriptorTable(maxInitialDescriptors)
 	bound := &listeners{}
-	if directory.Settings.Gateway.TLSCertificate != "" {
-		if bound.certificates, err = newCertificateSource(directory.Settings.Gateway, connection.GetPrivateKey, options.Health); err != nil {
+	if settings.Gateway.TLSCertificate != "" {
+		if bound.certificates, err = newCertificateSource(settings.Gateway, parts.Client.GetPrivateKey, parts.Health); err != nil {
 			return nil, err
 		}
 	}
-	socket, err := net.Listen("tcp", directory.Settings.Listen.Gateway)
+	socket, err := net.Listen("tcp", settings.Listen.Gateway)
 	if err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)
 	}
 	bound.apiConnections = listener.NewQueueing(socket, func() int { return getLimits().GatewayConnections })
-	registerConnectionMetrics(options.Health.Metrics, bound.apiConnections)
+	registerConnectionMetrics(parts.Health.Metrics, bound.apiConnections)
 	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
 		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate})
 	}
-	if options.AdminAddress != "" {
-		if socket, err = net.Listen("tcp", options.AdminAddress); err != nil {
+	if parts.AdminAddress != "" {
+		if socket, err = net.Listen("tcp", parts.AdminAddress); err != nil {
 			return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.apiListener.Close())
 		}
 		bound.adminListener = listener.Limit(socket, func() int { return getLimits().AdminConnections })
 	}
 	return bound, nil
 }
+
+// Run serves until ctx ends. Requests that are waiting then get "outcome unknown".
+func (s *Server) Run(ctx context.Context) error {
+	s.Logger.Info("gateway listening", "address", s.apiListener.Addr())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serveHTTP(ctx, s.apiListener, s.newHandler(), idleTimeout, s.Logger) })
+	if s.adminListener != nil {
+		group.Go(func() error {
+			return serveHTTP(ctx, s.adminListener, s.newAdminHandler(), adminHeaderTimeout, s.Logger)
+		})
+	}
+	if s.certificates != nil {
+		go s.certificates.followFiles(ctx)
+	}
+	reportOverflows(ctx, s.Health, s.apiConnections)
+	return group.Wait()
+}
+
+// GetAdminAddress returns the bound form of Config.AdminAddress, which must be set.
+func (s *Server) GetAdminAddress() net.Addr { return s.adminListener.Addr() }
 
 // serveHTTP serves until ctx ends, which also ends the context of every call.
 func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger) error {

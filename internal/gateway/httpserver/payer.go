@@ -1,4 +1,4 @@
-package gateway
+package httpserver
 
 import (
 	"context"
@@ -48,9 +48,9 @@ func (x *exchange) isRead() bool { return isReadMethod(x.request.Method) }
 func isReadMethod(method string) bool { return method == http.MethodGet || method == http.MethodHead }
 
 // waitForTerm returns this gateway's term. The endpoint must return an error unchanged, or wrapped.
-func (s *server) waitForTerm(ctx context.Context, x *exchange) (_ *dispatch.Term, err error) {
+func (s *Server) waitForTerm(ctx context.Context, x *exchange) (_ *dispatch.Term, err error) {
 	if x.route.Term == nil {
-		x.route, err = s.elector.WaitForRoute(ctx)
+		x.route, err = s.Elector.WaitForRoute(ctx)
 	}
 	if x.route.Peer != nil {
 		return nil, errRouteChanged
@@ -59,7 +59,7 @@ func (s *server) waitForTerm(ctx context.Context, x *exchange) (_ *dispatch.Term
 }
 
 // receiveRequest reads the body and the attempt of x, and then calls serve.
-func (s *server) receiveRequest(ctx context.Context, current *route, x *exchange, serve func(context.Context) error) (err error) {
+func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange, serve func(context.Context) error) (err error) {
 	if x.isRead() {
 		return serve(ctx)
 	}
@@ -93,18 +93,18 @@ func (s *server) receiveRequest(ctx context.Context, current *route, x *exchange
 }
 
 // servePayerRoute serves a caller's request for a payerEndpoint.
-func (s *server) servePayerRoute(ctx context.Context, current *route, writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) servePayerRoute(ctx context.Context, current *route, writer http.ResponseWriter, request *http.Request) error {
 	x := &exchange{writer: writer, request: request, caller: getCaller(ctx)}
 	x.attempt.CheckCaller = x.caller.CheckToken
 	return x.convertError(s.receiveRequest(ctx, current, x, func(ctx context.Context) error { return s.routeToPayer(ctx, current, x) }))
 }
 
 // routeToPayer runs the endpoint at the gateway that pays, and again at the next one after a takeover.
-func (s *server) routeToPayer(ctx context.Context, current *route, x *exchange) error {
+func (s *Server) routeToPayer(ctx context.Context, current *route, x *exchange) error {
 	for {
 		var err error
 		var mustRepeat bool
-		x.route = s.elector.GetRoute()
+		x.route = s.Elector.GetRoute()
 		if x.route.Peer != nil {
 			mustRepeat, err = x.forwardRequest(ctx)
 		} else {
