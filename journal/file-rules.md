@@ -23,8 +23,15 @@ with `TstCode` `T` paid (W1004).
 - A firm's own envelope needs `--ignore-element` for its header. The name of an element that only contains others is not read.
 - A complete file without a final line break is refused if only its last row has `12.5` for `12.50`, or an empty last value.
 
-The names of the SEPA and SWIFT Alliance header elements were compared with public sample files. Those of the ISO 20022 file header (head.002) were not compared with a schema.
+Most names of the SEPA, SWIFT Alliance and ISO 20022 header elements were compared with public sample files, and none with a schema.
 A wrong or missing name costs a refusal that names the element.
+
+## First attempts that failed
+
+An independent test broke two of the rules as first written.
+
+- A year of two digits counted only after the same separator as between day and month. `25 Feb '27` and `Feb 25, 27`, which v0.4.0 refused, paid (W1102). Now only a dash or slash must repeat.
+- Nothing below a descriptive element was checked, `FileBusDt` counted as descriptive, and a file could end after an `AppHdr` (W1103).
 
 ## Checks
 

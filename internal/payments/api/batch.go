@@ -90,6 +90,9 @@ func matchFirstOutcome(body []byte, paymentIDs []string) error {
 	if len(paymentIDs) == 0 {
 		return errors.New("a gateway refuses an empty batch")
 	}
+	if !bytes.HasSuffix(bytes.TrimSpace(body), []byte("]}")) {
+		return errors.New("expected a complete list of outcomes")
+	}
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(body))
 	for _, expected := range []string{"{", "outcomes", "["} {
 		if token, err := decoder.ReadToken(); err != nil || token.String() != expected {

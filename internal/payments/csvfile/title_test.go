@@ -169,3 +169,12 @@ func TestPartialDateInATitleIsNotInterpreted(t *testing.T) {
 		}
 	}
 }
+
+func TestCompleteFutureDateWithAMonthNameIsRefused(t *testing.T) {
+	for _, title := range []string{"2027 Feb 25", "25 Feb '27", "Feb 25, '27", "25 Feb, 27", "Feb 25, 27", "25.Feb 27"} {
+		t.Run(title, func(t *testing.T) {
+			_, err := collectPayments(`"Pay on `+title+"\"\n"+paymentHeader+"1,a,b,1,\n", euroOptions)
+			require.ErrorContains(t, err, "2027-02-25 is after the business day")
+		})
+	}
+}

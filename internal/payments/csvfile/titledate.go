@@ -23,10 +23,10 @@ var monthNames = [...]string{
 const (
 	dayExpression      = `\b(?P<day>\d{1,2})(?:st|nd|rd|th|er)?`
 	longYearExpression = `(?P<year>\d{4})(?:\D|$)`
-	// A year of two digits needs the same separator before it as between the day and the month, which the end of the
-	// range "1 Dec - 31 Dec" lacks. Before a colon it is an hour.
-	separatorExpression = `(?P<separator>[-/]|\.? ?)`
-	shortYearExpression = `(?P<yearSeparator>[-/]|\.? ?)(?P<year>\d\d)(?:[^\d:]|$)`
+	// A year of two digits follows a dash or slash only if the day and the month have one between them, which the range
+	// "1 Dec-31 Dec" has not. Before a colon it is an hour.
+	separatorExpression = `(?:(?P<separator>[-/])|[. ]*)`
+	shortYearExpression = `(?:(?P<yearSeparator>[-/])|[.,'’ ]*)(?P<year>\d\d)(?:[^\d:]|$)`
 )
 
 var (
@@ -35,11 +35,11 @@ var (
 	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
 	// namedDatePatterns are applied in order, each to the text that the earlier ones have not matched.
 	namedDatePatterns = []*regexp.Regexp{
-		regexp.MustCompile(`\b(?P<year>\d{4})[-/]` + monthExpression + `[-/]` + dayExpression + `\b`),
 		regexp.MustCompile(`\b` + monthExpression + `[-/. ]+(?:\d{1,2}(?:st|nd|rd|th)? ?- ?)?` + dayExpression + `[-/., ]+` + longYearExpression),
 		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + `[-/., ]*` + longYearExpression),
-		regexp.MustCompile(dayExpression + separatorExpression + monthExpression + shortYearExpression),
-		regexp.MustCompile(`\b` + monthExpression + `(?P<separator>[-/])` + dayExpression + shortYearExpression),
+		regexp.MustCompile(`\b(?P<year>\d{4})[-/. ]+` + monthExpression + `[-/. ]+` + dayExpression + `\b`),
+		regexp.MustCompile(dayExpression + `(?: of)?` + separatorExpression + monthExpression + shortYearExpression),
+		regexp.MustCompile(`\b` + monthExpression + separatorExpression + dayExpression + `\b` + shortYearExpression),
 	}
 )
 
@@ -84,7 +84,7 @@ func listNamedDates(title string) (dates []time.Time) {
 	for _, pattern := range namedDatePatterns {
 		for _, match := range pattern.FindAllStringSubmatchIndex(title, -1) {
 			getGroup := func(name string) string { return string(pattern.ExpandString(nil, "$"+name, title, match)) }
-			if strings.TrimPrefix(getGroup("separator"), ".") != strings.TrimPrefix(getGroup("yearSeparator"), ".") {
+			if getGroup("separator") != getGroup("yearSeparator") {
 				continue
 			}
 			monthName := getGroup("month")

@@ -112,9 +112,14 @@ func newElementChecker(reader *pacsReader, options paymentfile.Options) *element
 
 func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line int) error {
 	name := path[len(path)-1]
-	if c.ignoredDepth > 0 || slices.Contains(c.ignoredNames, name) {
-		c.ignoredDepth = cmp.Or(c.ignoredDepth, len(path))
-		c.envelope.isLeaf = false
+	if c.ignoredDepth > 0 {
+		return nil
+	}
+	if slices.Contains(c.ignoredNames, name) {
+		c.ignoredDepth = len(path)
+		if c.reader.messageDepth == 0 {
+			c.envelope.skipElement(path)
+		}
 		return nil
 	}
 	if err := c.reader.startElement(path, attributes, line); err != nil {
@@ -125,7 +130,9 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 	case c.reader.messageDepth == len(path):
 		c.nodes = append(c.nodes[:0], elementTrees[c.reader.layout])
 		c.receivers = nil
-		c.envelope.countMessage(path, c.reader.layout)
+		if err := c.envelope.startMessage(path, c.reader.layout, line); err != nil {
+			return err
+		}
 	case c.reader.messageDepth > 0:
 		c.nodes = c.nodes[:len(path)-c.reader.messageDepth]
 		node := c.nodes[len(c.nodes)-1]
@@ -150,7 +157,7 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 }
 
 // knownAttributes are read, or describe only the markup.
-var knownAttributes = strings.Fields("Ccy xmlns schemaLocation noNamespaceSchemaLocation lang space version Version Id id")
+var knownAttributes = strings.Fields("Ccy xmlns schemaLocation noNamespaceSchemaLocation lang space version Version Id id encodingStyle")
 
 // checkAttributes refuses an unknown attribute, unless ignoredNames holds its name after "@".
 func (c *elementChecker) checkAttributes(elementName string, attributes []xml.Attr, line int) error {

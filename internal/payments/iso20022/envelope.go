@@ -17,13 +17,13 @@ import (
 // elements may have any name. Any other element is a statement about the file, such as a test flag, so it must be
 // descriptive or have a value that envelopeChecker accepts. docs/files.md lists them.
 var (
-	// descriptiveEnvelopeElements are accepted with everything below them.
+	// descriptiveEnvelopeElements are accepted with everything below them that checkValue does not read.
 	descriptiveEnvelopeElements = strings.Fields(
 		// The business application header and the business file header of ISO 20022.
 		"CharSet Fr To BizMsgIdr MsgDefIdr MktPrctc CreDt PssblDplct Prty Sgntr Rltd " +
-			"PyldIdr CreDtAndTm PssblDplctFlg SysUsr PyldTp DocTp MsgId CreDtTm " +
+			"PyldIdr CreDtAndTm PssblDplctFlg SysUsr PyldTp PyldTpDtls DocTp MsgId CreDtTm " +
 			// The header of a SEPA bulk file.
-			"SndgInst RcvgInst FileRef SrvcId SrvcID FType FDtTm FileDtTm FileBusDt FileCycleNo RoutingInd " +
+			"SndgInst RcvgInst FileRef SrvcId SrvcID FType FDtTm FileDtTm FileCycleNo RoutingInd " +
 			// The headers of SWIFT Alliance, and XML signatures.
 			"Revision SenderReference MessageIdentifier Format SubFormat Sender Receiver UserReference ValidationLevel " +
 			"MessageCreator MessageNature ProductInfo Sumid ServiceURI MessageTypeURI Priority IsPossibleDuplicate " +
@@ -31,7 +31,7 @@ var (
 			"From MsgRef MsgName CrDate Signature",
 	)
 	// containerElements are accepted without content too.
-	containerElements = strings.Fields("Document AppHdr MsgHdr Header Body Trailer InterfaceInfo NetworkInfo")
+	containerElements = strings.Fields("AppHdr MsgHdr Header Body Trailer InterfaceInfo NetworkInfo")
 	// messageOnlyElements begin a message or refer to a payment, so they are no part of an envelope.
 	messageOnlyElements = strings.Fields("GrpHdr Assgnmt PmtId OrgnlMsgId OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR")
 
@@ -45,6 +45,9 @@ var (
 		"TtlNbOfDocs": {&transferLayout, &returnLayout},
 	}
 )
+
+// headerName is the business application header, which accompanies one message.
+const headerName = "AppHdr"
 
 // declaredCount is the sum of the count elements with one name, and the line of the last.
 type declaredCount struct {
@@ -62,6 +65,10 @@ type envelopeChecker struct {
 	// declaredCounts and messageCounts belong to the open root element.
 	declaredCounts map[string]declaredCount
 	messageCounts  map[*messageLayout]uint64
+	// unpairedHeaderCount is the number of AppHdr elements in the file, less that of its messages and of the ignored
+	// elements that may be messages. headerLine is the line of the last AppHdr.
+	unpairedHeaderCount int
+	headerLine          int
 }
 
 func newEnvelopeChecker(dates *paymentfile.DateParser) *envelopeChecker {
@@ -76,16 +83,40 @@ func (c *envelopeChecker) startElement(path []string, line int) error {
 	if c.descriptiveDepth == 0 && slices.Contains(descriptiveEnvelopeElements, name) {
 		c.descriptiveDepth = len(path)
 	}
+	if name == headerName {
+		c.unpairedHeaderCount++
+		c.headerLine = line
+	}
 	c.isLeaf = true
 	return nil
 }
 
-// countMessage records a message at path.
-func (c *envelopeChecker) countMessage(path []string, layout *messageLayout) {
+// startMessage records a message at path. It refuses one that a descriptive element only quotes.
+func (c *envelopeChecker) startMessage(path []string, layout *messageLayout, line int) error {
+	if c.descriptiveDepth > 0 {
+		return newRefusal(path[:c.descriptiveDepth], line, "contains a message, which may be no order to pay")
+	}
 	if len(path) > 1 {
 		c.messageCounts[layout]++
 	}
+	c.unpairedHeaderCount--
 	c.isLeaf = false
+	return nil
+}
+
+// skipElement records an ignored element at path.
+func (c *envelopeChecker) skipElement(path []string) {
+	if !slices.Contains(path, headerName) && c.unpairedHeaderCount > 0 {
+		c.unpairedHeaderCount--
+	}
+	c.isLeaf = false
+}
+
+func (c *envelopeChecker) endFile() error {
+	if c.unpairedHeaderCount > 0 {
+		return paymentfile.NewError(c.headerLine, headerName, "occurs more often than a message; the file may be truncated")
+	}
+	return nil
 }
 
 // checkText refuses text that is not the whole content of an element, which endElement does not see.
@@ -104,7 +135,8 @@ func (c *envelopeChecker) checkText(path []string, text []byte, line int) error 
 }
 
 func (c *envelopeChecker) endElement(path []string, value string, line int) error {
-	if c.isLeaf && c.descriptiveDepth == 0 {
+	// Rltd holds the header of another message.
+	if c.isLeaf && !slices.Contains(path, "Rltd") {
 		if err := c.checkValue(path, value, line); err != nil {
 			return err
 		}
@@ -125,12 +157,13 @@ var expectedEnvelopeValues = map[string]string{"TstCode": "P", "CpyDplct": "DUPL
 // serviceElements name a SWIFT service. That of a test service has a suffix after "!", as in swift.finplus!pf.
 var serviceElements = []string{"BizSvc", "Service", "SvcName"}
 
-const processingDateElement = "BizPrcgDt"
+// dateElements name the day on which the file is to be processed.
+var dateElements = []string{"BizPrcgDt", "FileBusDt"}
 
 // isCheckedEnvelopeElement reports whether checkValue reads the value of the element with name.
 func isCheckedEnvelopeElement(name string) bool {
 	marksTestOrCopy := expectedEnvelopeValues[name] != "" || slices.Contains(serviceElements, name)
-	return marksTestOrCopy || name == processingDateElement || countElementPattern.MatchString(name)
+	return marksTestOrCopy || slices.Contains(dateElements, name) || countElementPattern.MatchString(name)
 }
 
 func (c *envelopeChecker) checkValue(path []string, value string, line int) error {
@@ -145,7 +178,7 @@ func (c *envelopeChecker) checkValue(path []string, value string, line int) erro
 		if strings.Contains(value, "!") {
 			return newRefusal(path, line, fmt.Sprintf("is the test service %.40q", value))
 		}
-	case name == processingDateElement:
+	case slices.Contains(dateElements, name):
 		date, _, _ := strings.Cut(value, "T")
 		if _, err := c.dates.ParseSettlementDate(date); err != nil {
 			return newRefusal(path, line, err.Error())
@@ -156,7 +189,7 @@ func (c *envelopeChecker) checkValue(path []string, value string, line int) erro
 			return newRefusal(path, line, fmt.Sprintf("is %.40q, expected a number", value))
 		}
 		c.declaredCounts[name] = declaredCount{count: c.declaredCounts[name].count + count, line: line}
-	case !slices.Contains(containerElements, name):
+	case c.descriptiveDepth == 0 && !slices.Contains(containerElements, name):
 		return newRefusal(path, line, unsupportedProblem)
 	}
 	return nil

@@ -122,9 +122,29 @@ func TestProductionEnvelopesAreRead(t *testing.T) {
 	allianceFile := `<DataPDU><Revision>2.0.14</Revision><Header><Message><SenderReference>1</SenderReference><Sender><DN>o=a</DN></Sender>` +
 		`<NetworkInfo><Service>swift.finplus</Service></NetworkInfo></Message></Header><Body><AppHdr><Fr><FIId/></Fr>` +
 		`<BizSvc>swift.cbprplus.02</BizSvc><BizPrcgDt>2027-01-13T08:00:00Z</BizPrcgDt></AppHdr>` + editMessage() + `</Body></DataPDU>`
-	for text, expectedCount := range map[string]int{bulkFile: 4, editMessage() + bulkFile + bulkFile: 9, allianceFile: 1} {
+	exchangeFile := `<Xchg><PyldDesc><ApplSpcfcs><TtlNbOfDocs>1</TtlNbOfDocs></ApplSpcfcs><PyldTpDtls><Tp>ISO20022</Tp></PyldTpDtls></PyldDesc>` +
+		`<Pyld><AppHdr><Rltd><CpyDplct>COPY</CpyDplct></Rltd></AppHdr>` + editMessage() + `</Pyld></Xchg>`
+	for text, expectedCount := range map[string]int{bulkFile: 4, editMessage() + bulkFile + bulkFile: 9, allianceFile: 1, exchangeFile: 1} {
 		payments, err := collectPayments(text, euroOptions)
 		require.NoError(t, err)
 		require.Equal(t, len(payments), expectedCount)
+	}
+}
+
+func TestEnvelopeThatContradictsItsMessagesIsRefused(t *testing.T) {
+	const header = "<AppHdr><BizMsgIdr>1</BizMsgIdr></AppHdr>"
+	message := editMessage()
+	for name, text := range map[string]string{
+		"future business date":       "<E><FileBusDt>2027-03-01</FileBusDt>" + message + "</E>",
+		"file cut after a header":    header + message + header,
+		"header without a message":   "<E>" + header + message + header + "</E>",
+		"empty document":             "<E>" + message + "<Document/></E>",
+		"test service in a header":   "<E><SWIFTNetNetworkInfo><Service>swift.finplus!pf</Service></SWIFTNetNetworkInfo>" + message + "</E>",
+		"test code in a header":      "<E><Sender><TstCode>T</TstCode></Sender>" + message + "</E>",
+		"message as related content": "<E><Rltd>" + message + "</Rltd></E>",
+	} {
+		if _, err := collectPayments(text, euroOptions); err == nil {
+			t.Errorf("%s: the file is accepted, expected a refusal", name)
+		}
 	}
 }

@@ -31,11 +31,12 @@ func ReadPayments(input io.Reader, options paymentfile.Options, visit func(payme
 		documents: documents, currency: options.Currency, dates: paymentfile.DateParser{GetToday: options.GetToday}, visit: visit,
 		shortensReferences: options.ShortensReferences, layout: &transferLayout,
 	}
-	if err := walkXML(documents, newElementChecker(reader, options)); err != nil {
+	checker := newElementChecker(reader, options)
+	if err := walkXML(documents, checker); err != nil {
 		return err
 	}
 	if reader.messageCount == 0 {
 		return paymentfile.NewError(1, "", "the XML has no element %s, expected a pacs.008 message, or %s of pacs.004", transferLayout.element, returnLayout.element)
 	}
-	return nil
+	return checker.envelope.endFile()
 }

@@ -46,7 +46,11 @@ func TestExportedReturnRepeatsOnlyWhileItsIDNamesItsPosition(t *testing.T) {
 }
 
 func TestBatchIsResentUntilTheResponseIsItsOwn(t *testing.T) {
-	bodies := []string{"<html>Maintenance</html>", `{}`, `{"outcomes": []}`, `{"outcomes": [` + formatSavedPayment("other") + `]}`, `{"outcomes": [` + formatSavedPayment("p") + `]}`}
+	const start = `{"outcomes": [`
+	bodies := []string{
+		"<html>Maintenance</html>", `{}`, start + `]}`, start + formatSavedPayment("other") + `]}`,
+		start + formatSavedPayment("p"), start + formatSavedPayment("p") + `]}`,
+	}
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, bodies[requestCount.Add(1)-1])
