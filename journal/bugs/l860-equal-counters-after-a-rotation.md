@@ -1,4 +1,4 @@
-# L860 (open): an earlier release can hide a rollback across a key rotation
+# L860: an earlier release could hide a rollback across a key rotation
 
 **Found by** a review of the limits of [L482](l482-counter-of-an-earlier-release.md).
 
@@ -8,9 +8,14 @@ If the peers hold exactly that disk's counter under the new key, it counts as cu
 **Cause.** Earlier releases do not raise the counter in a new epoch. The backup can stop at the original disk's counter by chance. An earlier release that starts the original
 disk signs that counter with the new key, which replaces the backup's lower one at the peers.
 
-**Why it is open.** Peers keep only a member's highest signed counter. Once an earlier release has started the original disk, that disk and the answers to its probes are the same
-as if the backup had never run, so no fix is possible. Taking an equal counter as a rollback would cost intact disks their votes, and over f of them would halt the cluster.
-The case of chance could be detected by a further register that is durable before the first signature with a new key. That was not attempted, since it adds a way for an intact disk to lose its votes.
-Upgrade a replica before restoring it across a rotation.
+**Fix.** Those releases are refused, so no new case arises. Their stored data could still hold the case of chance: the peers have the backup's counter, and the original
+disk first starts with this build. A disk now signs with a new key only counters above the one at which it learned of the key, so an equal counter at a peer proves another disk.
+This needs no further register: the existing one holds the next counter. A value that v0.4.0 stored is kept, since that release signed the equal counter.
 
-**Test.** `TestDiskWhoseCounterAnEarlierReleaseSignedAfterARotationIsDetectedAsOld` is expected to fail for equal counters, and asserts the detection of the next lower and next higher one.
+**The other case** is a rollback that the earlier release has already missed. Its disks equal those of a run without the backup, so nothing can detect it. The forgotten
+votes belong to an epoch of protocol version 3 or lower. Votes never count in a later epoch, and the upgrade ends that epoch, so it also ends the fault.
+
+**Cost.** An intact disk of v0.3.0 recovers once if it signed its counter with a new key, wrote no vote in that epoch, and is upgraded without v0.4.0.
+
+**Test.** `TestDiskWhoseCounterAnEarlierReleaseSignedAfterARotationIsDetectedAsOld` covers the equal, next lower and next higher counter.
+`TestCurrentDiskKeepsItsVotesAcrossARotationWhileStopped` is the valid case.

@@ -44,8 +44,8 @@ type Record struct {
 	durablePrepared protocol.BlockID
 	// reportedCounter is the highest own counter with which a peer has proved a rollback.
 	reportedCounter protocol.Counter
-	// keyStartCounter is the counter at which this disk learned of the member's current key, or zero after a recovery.
-	// This disk signs no lower counter with that key.
+	// keyStartCounter is the lowest counter that this disk signs with the member's current key, or zero after a recovery.
+	// It follows the counter at which the disk learned of that key. Release v0.4.0 stored that counter itself.
 	keyStartCounter protocol.Counter
 	// baseSequence is that of the last block before epoch.
 	baseSequence protocol.Sequence
@@ -85,9 +85,11 @@ func LoadRecord(runtime environment.Runtime, log *groupcommit.Queue, recovery *s
 // EnterEpoch forgets the votes of any other epoch than the latest of epochs.
 func (r *Record) EnterEpoch(epochs *protocol.Epochs) {
 	committee := epochs.Latest()
-	if previous := epochs.GetCommittee(r.epoch); previous != nil && int(r.self) < previous.MemberCount() &&
-		previous.Members[r.self].ReplicaKey != committee.Members[r.self].ReplicaKey {
-		r.setKeyStartCounter(r.votes.counter)
+	previous := epochs.GetCommittee(r.epoch)
+	hasNewKey := previous != nil && int(r.self) < previous.MemberCount() && previous.Members[r.self].ReplicaKey != committee.Members[r.self].ReplicaKey
+	// If the two counters are equal, release v0.4.0 may have signed that counter with the new key.
+	if hasNewKey && r.keyStartCounter != r.votes.counter {
+		r.setKeyStartCounter(protocol.Counter{Recovery: r.votes.counter.Recovery, Index: r.votes.counter.Index + 1})
 	}
 	r.baseSequence = committee.Base.Sequence
 	if r.epoch != committee.Epoch {
@@ -106,7 +108,7 @@ func (r *Record) setKeyStartCounter(counter protocol.Counter) {
 }
 
 // isOfAnotherDisk reports whether this disk cannot have signed counter with the current key. That includes a low
-// counter, because releases up to 7ebecb2 continue that of an old backup under a new key.
+// counter, because releases up to v0.3.0 continue that of an old backup under a new key.
 func (r *Record) isOfAnotherDisk(counter protocol.Counter) bool {
 	return counter.Compare(r.votes.counter) > 0 || counter != protocol.Counter{} && counter.Compare(r.keyStartCounter) < 0
 }

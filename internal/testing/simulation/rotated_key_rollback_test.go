@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -62,8 +61,7 @@ func runVoterWithCounters(s *Simulation, member protocol.MemberID, disk *memoryf
 	filter.Remove()
 }
 
-// The peers hold the original disk's own counter under the new key if an earlier release stops voting from a backup at
-// that counter, or starts the original disk afterwards.
+// The peers hold the original disk's own counter under the new key if v0.3.0 stopped voting from a backup at that counter.
 func TestDiskWhoseCounterAnEarlierReleaseSignedAfterARotationIsDetectedAsOld(t *testing.T) {
 	const member = 0
 	for _, indexOffset := range []int{-1, 0, 1} {
@@ -85,12 +83,7 @@ func TestDiskWhoseCounterAnEarlierReleaseSignedAfterARotationIsDetectedAsOld(t *
 
 				previousCount := countMarks(s, "votes_lost")
 				runVoterFromDisk(s, member, original, 1)
-				requireDetection := func(t testing.TB) { require.Equal(t, countMarks(s, "votes_lost"), previousCount+1) }
-				if indexOffset == 0 {
-					knownbug.ExpectFailure(t, "L860", requireDetection)
-				} else {
-					requireDetection(t)
-				}
+				require.Equal(t, countMarks(s, "votes_lost"), previousCount+1)
 			})
 		})
 	}
@@ -105,7 +98,7 @@ func TestDiskWithoutTheVotesOfAnEarlierReleaseAfterARotationIsDetectedAsOld(t *t
 		completeChange(s, func(next *protocol.Configuration) { RotateKey(next, member) })
 		s.WaitForConvergence(ConvergenceTimeout)
 
-		// Releases up to 7ebecb2 do not raise the counter's sequence in a new epoch.
+		// Releases up to v0.3.0 do not raise the counter's sequence in a new epoch.
 		runVoterWithCounters(s, member, backup, func(counter protocol.Counter) protocol.Counter { return protocol.Counter{Index: counter.Index} })
 
 		lossCount := countMarks(s, "votes_lost")
