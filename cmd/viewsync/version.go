@@ -1,16 +1,15 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/support/release"
 )
 
 func newVersionCommand() *cobra.Command {
@@ -20,13 +19,8 @@ func newVersionCommand() *cobra.Command {
 		Example: "  viewsync version",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			// "go build" derives the module version from the git tag or commit.
-			build, found := debug.ReadBuildInfo()
-			if !found {
-				return errors.New("the executable has no build information")
-			}
 			fmt.Fprintf(command.OutOrStdout(), "viewsync %s\nbuilt with %s for %s/%s\nwire format %d, log format %d, cluster file format %d\nwire versions %d to %d, protocol versions up to %d\n",
-				build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH,
+				release.GetOwnName(), runtime.Version(), runtime.GOOS, runtime.GOARCH,
 				protocol.WireVersion, storage.FormatVersion, config.FormatVersion, protocol.MinWireVersion, protocol.WireVersion, protocol.MaxVersion)
 			return nil
 		},

@@ -2,12 +2,11 @@ package handshake
 
 import (
 	"math/rand/v2"
-	"runtime/debug"
 	"strings"
-	"sync"
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/release"
 )
 
 const (
@@ -15,15 +14,7 @@ const (
 	maxBuildSize = 100
 )
 
-var (
-	processID = rand.Uint64()
-	getBuild  = sync.OnceValue(func() string {
-		if build, found := debug.ReadBuildInfo(); found {
-			return build.Main.Version[:min(len(build.Main.Version), maxBuildSize)]
-		}
-		return ""
-	})
-)
+var processID = rand.Uint64()
 
 // Software describes a build. That of a remote end is an unverified claim.
 type Software struct {
@@ -35,7 +26,8 @@ type Software struct {
 
 // GetOwnSoftware describes this build.
 func GetOwnSoftware() Software {
-	return Software{getBuild(), protocol.MinWireVersion, protocol.WireVersion, protocol.MaxVersion}
+	build := release.GetOwnName()
+	return Software{build[:min(len(build), maxBuildSize)], protocol.MinWireVersion, protocol.WireVersion, protocol.MaxVersion}
 }
 
 // Hello is the first frame in each direction.
@@ -88,5 +80,6 @@ func ReadHello(connection *link.Connection) (*Hello, error) {
 	if err := protocol.Decode(frame, hello); err != nil {
 		return nil, err
 	}
+	hello.Build = release.NormalizeName(hello.Build)
 	return hello, checkRelease(int(hello.MaxWireVersion), hello.MaxProtocolVersion)
 }

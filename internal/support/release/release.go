@@ -1,0 +1,46 @@
+// Package release names builds by their release number.
+package release
+
+import (
+	"regexp"
+	"runtime/debug"
+	"strings"
+	"sync"
+)
+
+// next is the release to which an untagged commit leads.
+const next = "v0.5.0"
+
+// pseudoVersionSuffix matches the commit's time and hash in the module version that "go build" gives an untagged commit.
+var pseudoVersionSuffix = regexp.MustCompile(`\d{14}-[0-9a-f]{12}(\+dirty)?$`)
+
+// GetOwnName returns the name of this build.
+var GetOwnName = sync.OnceValue(func() string {
+	build, found := debug.ReadBuildInfo()
+	if !found {
+		return formatName("")
+	}
+	if build.Main.Path != "mirova.example/viewsync" {
+		return build.Main.Version // A program that uses the library has its own versions.
+	}
+	return formatName(build.Main.Version)
+})
+
+// formatName returns the tag of a tagged build, and otherwise a semantic version that sorts before next.
+func formatName(moduleVersion string) string {
+	if commit := pseudoVersionSuffix.FindString(moduleVersion); commit != "" {
+		return next + "-dev." + commit
+	}
+	if !strings.HasPrefix(moduleVersion, "v") {
+		return next + "-dev"
+	}
+	return moduleVersion
+}
+
+// NormalizeName returns the name of a peer's build. Release v0.4.0 was built without a tag, and reports its commit.
+func NormalizeName(reported string) string {
+	if reported == "v0.0.0-20270109114236-36bc78e16105" {
+		return "v0.4.0"
+	}
+	return reported
+}
