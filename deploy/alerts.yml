@@ -58,6 +58,12 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value }} s."
 
+      - alert: ViewsyncClockUnconfirmed
+        expr: viewsync_clock_step_seconds > 25 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not trust its clock. Correct it, or run viewsync clock confirm."
+
       - alert: ViewsyncViewChurn
         expr: changes(viewsync_view[10m]) > 5
         labels: {severity: warning}

@@ -5,6 +5,17 @@ evaluation_interval: 30s
 tests:
   - interval: 15s
     input_series:
+      - {series: 'viewsync_clock_step_seconds{instance="a"}', values: '72000x4 259200x9'}
+    alert_rule_test:
+      - {alertname: ViewsyncClockUnconfirmed, eval_time: 60s, exp_alerts: []}
+      - alertname: ViewsyncClockUnconfirmed
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a does not trust its clock. Correct it, or run viewsync clock confirm."}
+
+  - interval: 15s
+    input_series:
       - {series: 'viewsync_clock_skew_seconds{instance="a"}', values: '1x4 -72000x9'}
     alert_rule_test:
       - {alertname: ViewsyncClockSkew, eval_time: 60s, exp_alerts: []}

@@ -36,6 +36,32 @@ offset outside that interval counts as skew, and a slow link raises no alarm.
 
 No command or gateway derives a payment's date from its clock.
 
-## Limit
+## A start without evidence
 
-More than f machines that [reboot during a step](bugs/w19-start-during-clock-step.md) can still move block time.
+A quorum that [reboots during a step](bugs/w19-start-during-clock-step.md) has the same inputs as one that returns from a long halt. Trusting the clock closed 40 days for good.
+Each inference that narrowed this caused the next bug: [W120](bugs/w120-starting-replicas-confirmed-a-step.md), then [H120](bugs/h120-slow-clocks-at-a-start.md). Only an operator
+knows which case it is, so the replica now asks.
+
+| Option | Verdict |
+|---|---|
+| Sign no time until an operator confirms | Ordering would not resume by itself |
+| **Over 25 hours ahead of the newest block, sign that block's time plus the elapsed time until peers or the operator prove the clock** | Chosen. An idle ledger commits a block a day, so no ordinary restart needs a confirmation |
+| Also delete the check against peers and `clock.json` | About 150 lines fewer, but any restart during a step of under 25 hours would close a day. The file is a recorded fact, and spares the confirmation after a halt without a reboot |
+| Claim no time in a status until the check has ended | Dropped before it was built. A v0.4.0 replica with an empty disk takes f+1 claims of 0 for slow clocks, and follows them to 1970. `Status.Voting` already says that the check has ended, so only voting peers prove a time |
+| Adopt any step after an hour, as before | A start beside correct peers would then be protected for an hour, and one without them for good. Waiting now adopts at most 25 hours |
+| A quorum's claims prove a distant time | 20 of 31 operators would have to confirm. f+1 readings can already move a median, so f+1 claims are as safe |
+
+The command takes the current time as an argument. A bare "yes" would be typed without looking, and the wrong answer is irreversible.
+
+**H120.** A replica that signs its peers' time now claims its own clock, if that is within 25 hours of the newest block. Corrected slow clocks then find a quorum. This had been
+rejected because rebooted replicas would prove a wrong step to running ones. So a clock that a quorum has once agreed with is moved ahead by no claim, only by blocks, the hour or the
+operator. That replaces the wait of 20 status intervals. Only such a clock is saved in `clock.json`. Peers also see the true offset of a wrong clock again.
+
+**A wrong guess.** The trusted time first followed the newest block also without a quorum. A clock that had been corrected by an hour then reported a step of 3 s, the age of that block.
+
+## Limits
+
+- More than f machines that reboot up to 25 hours ahead, and reach fewer than f+1 correct clocks, move block time by that much. This now includes 2f+1 reboots in turn within the hour,
+  since the earlier ones claim their own clocks. A lower bound would need more than one block a day in an idle cluster.
+- The genesis block has no time, so the first start of a cluster has no bound.
+- If the newest block is over 25 hours old, correct clocks that start beside f+1 slow ones need the confirmation.

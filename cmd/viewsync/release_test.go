@@ -19,14 +19,15 @@ import (
 // releasedCluster begins as a cluster of the last release. The gateway of member 0 is a process of its own.
 type releasedCluster struct {
 	governedCluster
-	release       string
-	upgradedCount int
+	release string
+	// upgradedFlags has an entry for each replica that runs this build, with its further flags.
+	upgradedFlags map[int][]string
 	killGateway   func()
 }
 
 // startReleasedCluster starts a cluster of the executable VIEWSYNC_RELEASE_BINARY.
 func startReleasedCluster(t *testing.T) *releasedCluster {
-	c := &releasedCluster{release: os.Getenv("VIEWSYNC_RELEASE_BINARY")}
+	c := &releasedCluster{release: os.Getenv("VIEWSYNC_RELEASE_BINARY"), upgradedFlags: map[int][]string{}}
 	if c.release == "" {
 		t.Skip("VIEWSYNC_RELEASE_BINARY is not set; see scripts/build-commit")
 	}
@@ -36,8 +37,8 @@ func startReleasedCluster(t *testing.T) *releasedCluster {
 	ownCommand, err := getOwnReplicaCommand()
 	require.NoError(t, err)
 	c.governedCluster = governedCluster{openCluster(t, root, func(id int, directory string) []string {
-		if id < c.upgradedCount {
-			return ownCommand(id, directory)
+		if flags, isUpgraded := c.upgradedFlags[id]; isUpgraded {
+			return append(ownCommand(id, directory), flags...)
 		}
 		return localcluster.NewReplicaCommand(c.release)(id, directory)
 	}), t}
@@ -51,16 +52,22 @@ func (c *releasedCluster) runRelease(member int, line string) string {
 	return runProgram(c.t, c.release, c.getArguments(member, line)...)
 }
 
+// restartReplica runs this build with flags if isUpgraded, and otherwise the release.
+func (c *releasedCluster) restartReplica(id int, isUpgraded bool, flags ...string) {
+	require.NoError(c.t, c.Stop(id))
+	delete(c.upgradedFlags, id)
+	if isUpgraded {
+		c.upgradedFlags[id] = flags
+	}
+	require.NoError(c.t, c.Start(id))
+	c.waitForVoters(0, 1, 2, 3)
+}
+
 // upgradeNextReplica also waits, after the last one, for the highest protocol version.
 func (c *releasedCluster) upgradeNextReplica() {
-	c.upgradedCount++
-	require.NoError(c.t, c.Stop(c.upgradedCount-1))
-	require.NoError(c.t, c.Start(c.upgradedCount-1))
-	if c.waitForVoters(0, 1, 2, 3); c.upgradedCount == 4 {
-		require.WaitUntil(c.t, testTimeout, "the highest protocol version is in force", func() bool {
-			status, err := c.WaitForAgreement(newTestContext(c.t))
-			return err == nil && status.ProtocolVersion == int(protocol.MaxVersion)
-		})
+	c.restartReplica(len(c.upgradedFlags), true)
+	if len(c.upgradedFlags) == 4 {
+		c.waitForProtocolVersion(protocol.MaxVersion)
 	}
 }
 

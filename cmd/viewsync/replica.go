@@ -70,6 +70,7 @@ for the cluster's protocol version, if the member has been removed, or if a key 
 	addPeerFlag(command, &peerAddress)
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	addVersionLimitFlag(command, &options.VersionLimit)
 	flags.BoolVar(&options.EnableProfiling, "pprof", false, "serve /debug/pprof/ on the admin address")
 	return command
 }

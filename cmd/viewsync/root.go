@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newAccountsCommand(),
 		newArchiveCommand(),
 		newBenchCommand(),
+		newClockCommand(),
 		newExportCommand(),
 		ignoreHangups(newGatewayCommand()),
 		newDayCommand(),

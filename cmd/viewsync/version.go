@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"runtime"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -25,4 +26,16 @@ func newVersionCommand() *cobra.Command {
 			return nil
 		},
 	}
+}
+
+func addVersionLimitFlag(command *cobra.Command, limit *protocol.Version) {
+	const usage = "do not agree to activate a protocol version above this `number`; 4 keeps the way back to v0.4.0"
+	command.Flags().Func("max-protocol-version", usage, func(text string) error {
+		version, err := strconv.Atoi(text)
+		if err != nil || version < int(protocol.Version4) || version > int(protocol.MaxVersion) {
+			return fmt.Errorf("expected a number from %d to %d", protocol.Version4, protocol.MaxVersion)
+		}
+		*limit = protocol.Version(version)
+		return nil
+	})
 }

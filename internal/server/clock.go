@@ -11,14 +11,20 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/durablefile"
 	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/internal/support/wallclock"
 )
 
 const (
-	clockFileName     = "clock.json"
-	bootIDPath        = "/proc/sys/kernel/random/boot_id"
-	clockSaveInterval = 250 * time.Millisecond
+	// The replica writes clockFileName, and "viewsync clock confirm" writes confirmationFileName. Each holds a clockFile.
+	clockFileName        = "clock.json"
+	confirmationFileName = "clock-confirmation.json"
+	bootIDPath           = "/proc/sys/kernel/random/boot_id"
+	clockFileInterval    = 250 * time.Millisecond
 )
 
 var processStartTime = time.Now()
@@ -33,7 +39,7 @@ func CheckStartTime() error {
 	return nil
 }
 
-// clockFile lets a replica detect a clock step across its restart. Origin is valid only in the boot with BootID.
+// clockFile holds a trusted time of day at boot time 0. Origin is valid only in the boot with BootID.
 type clockFile struct {
 	BootID string    `json:"boot_id"`
 	Origin time.Time `json:"origin"`
@@ -74,7 +80,7 @@ func saveClockOrigin(path string, origin time.Time) error {
 func (s *server) keepClockOriginSaved(ctx context.Context) {
 	var saved, failed *time.Time
 	for isRunning := true; isRunning; {
-		isRunning = wait.Sleep(ctx, clockSaveInterval) == nil
+		isRunning = wait.Sleep(ctx, clockFileInterval) == nil
 		origin := s.clockOrigin.Load()
 		if origin == saved {
 			continue
@@ -84,6 +90,35 @@ func (s *server) keepClockOriginSaved(ctx context.Context) {
 		} else if origin != failed {
 			failed = origin
 			s.Logger.Warn("cannot save the clock origin, so a restart would not detect a clock step", "error", err)
+		}
+	}
+}
+
+// ConfirmClock makes the replica of directory trust now, a reading of the machine's clock at this moment, until the clock
+// steps or the machine reboots.
+func ConfirmClock(directory *config.Directory, now time.Time) error {
+	return saveClockOrigin(getConfirmationPath(directory), now.Add(-wallclock.ReadBootClock()))
+}
+
+func getConfirmationPath(directory *config.Directory) string {
+	return filepath.Join(directory.GetDataPath(), confirmationFileName)
+}
+
+// watchClockConfirmations passes each result of ConfirmClock to the node, until ctx ends.
+func (s *server) watchClockConfirmations(ctx context.Context) {
+	var applied time.Time
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for {
+		origin, err := loadClockOrigin(getConfirmationPath(s.directory))
+		if err != nil {
+			warnings.Do(func() { s.Logger.Warn("cannot read the confirmation of the clock", "error", err) })
+		}
+		if !origin.IsZero() && !origin.Equal(applied) {
+			applied = origin
+			s.loop.runEvent(func() { s.node.Load().ConfirmClock(origin) })
+		}
+		if wait.Sleep(ctx, clockFileInterval) != nil {
+			return
 		}
 	}
 }

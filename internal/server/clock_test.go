@@ -110,7 +110,7 @@ func TestClockStepIsReportedAndClosesNoDay(t *testing.T) {
 	for id := range steps {
 		steps[id].Store(int64(9 * 24 * time.Hour))
 	}
-	waitForAdminText(t, directory, "/v1/status", "has stepped 216h0m0s ahead of")
+	waitForAdminText(t, directory, "/v1/status", "is 216h0m0s ahead of the time that the replica signs")
 	waitForAdminText(t, directory, "/metrics", `viewsync_problem{problem="clock_skew",severity="warning"} 1`)
 	waitForAdminText(t, directory, "/metrics", "viewsync_clock_skew_seconds 777")
 	reply, err := connection.Submit(t.Context(), payment.AppendReadDay(nil, payment.CurrentDay))
@@ -159,7 +159,7 @@ func TestRestartDetectsAClockStep(t *testing.T) {
 	require.NoError(t, os.Rename(clockPath, filepath.Join(config.GetReplicaPath(isolatedPath, 3), "data", clockFileName)))
 	step.Store(int64(9 * 24 * time.Hour))
 	directory, _ := startWithClockStep(t, isolatedPath, 3, &step)
-	waitForAdminText(t, directory, "/v1/status", "has stepped 21")
+	waitForAdminText(t, directory, "/v1/status", "is 216h0m0s ahead of the time that the replica signs")
 }
 
 // The test is not parallel, because it replaces processStartTime.

@@ -50,7 +50,8 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		FindSigner: s.keys.findSigner, EpochProofs: s.epochs.Load().ListProofs(0),
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive, GetLoss: s.transport.GetLoss,
-		ClockOrigin: origin, SaveClockOrigin: func(trusted time.Time) { s.clockOrigin.Store(&trusted) },
+		VersionLimit: s.VersionLimit,
+		ClockOrigin:  origin, SaveClockOrigin: func(trusted time.Time) { s.clockOrigin.Store(&trusted) },
 		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
 	})
 	if err != nil {

@@ -44,6 +44,7 @@ var statusConditions = []struct {
 	{"history_scarce", health.Warning, 10 * time.Second, checkHistoryCopies},
 	{"archive_incomplete", health.Warning, 5 * time.Second, checkArchive},
 	{"clock_stepped", health.Warning, 0, checkClockStep},
+	{"clock_unconfirmed", health.Warning, time.Second, checkClockLead},
 	{"clock_skew", health.Warning, 3 * time.Second, checkClockSkew},
 }
 
@@ -71,9 +72,17 @@ func checkLog(status *admin.Status) error {
 }
 
 func checkClockStep(status *admin.Status) error {
-	if status.ClockStepMs != 0 {
-		return fmt.Errorf("the machine's clock has stepped %s its previous time; the replica ignores the step unless it lasts for %v or a quorum has the new time",
+	if status.ClockStepMs != 0 && status.ClockStepMs <= wallclock.MaxLead.Milliseconds() {
+		return fmt.Errorf(`the machine's clock is %s the time that the replica signs; the replica adopts it once that has lasted for %v, or after "viewsync clock confirm"`,
 			describeClockOffset(status.ClockStepMs), wallclock.AdoptionDelay)
+	}
+	return nil
+}
+
+func checkClockLead(status *admin.Status) error {
+	if status.ClockStepMs > wallclock.MaxLead.Milliseconds() {
+		return fmt.Errorf(`the machine's clock is %s the time that the replica signs; correct the clock or, if it is right, run "viewsync clock confirm"`,
+			describeClockOffset(status.ClockStepMs))
 	}
 	return nil
 }

@@ -48,6 +48,8 @@ type Options struct {
 	ListState iter.Seq[[]byte]
 	// OnExecuted, if set, is node.Observer.OnExecuted.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults, []protocol.Reply)
+	// VersionLimit is node.Config.VersionLimit.
+	VersionLimit protocol.Version
 	// EnableProfiling is admin.Config.EnableProfiling.
 	EnableProfiling bool
 	// RunGateway, if set, runs beside the replica until its context ends. Its error stops the replica.
@@ -221,6 +223,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	group.Go(func() { s.watchStoreFiles(serving) })
 	group.Go(func() { s.runRetention(serving) })
 	group.Go(func() { s.keepClockOriginSaved(serving) })
+	group.Go(func() { s.watchClockConfirmations(serving) })
 	group.Go(func() { s.watchRemoval(serving) })
 	group.Go(func() {
 		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)

@@ -63,7 +63,8 @@ func (s *server) getStatus() admin.Status {
 		})
 	}
 	self := &status.Replicas[n.ID]
-	self.Connected, self.Software = true, new(handshake.GetOwnSoftware())
+	self.Connected = true
+	self.Software = applyVersionLimit(new(handshake.GetOwnSoftware()), n.AnnouncedVersion)
 	self.Claim = &admin.Claim{Epoch: n.Epoch, Voting: n.Voting, View: n.View, LastCommitted: n.LastCommitted, LastExecuted: n.LastExecuted}
 	for _, peer := range n.Peers {
 		row := &status.Replicas[peer.ID]
@@ -73,6 +74,7 @@ func (s *server) getStatus() admin.Status {
 			row.ConnectionError, row.Down = fmt.Sprintf("%.300s", err), errors.Is(err, syscall.ECONNREFUSED)
 		}
 		if claim := peer.Claim; claim != nil {
+			row.Software = applyVersionLimit(row.Software, claim.AnnouncedVersion)
 			row.Claim = &admin.Claim{
 				AgeMilliseconds: peer.HeardAgoMs, Epoch: claim.Epoch, Voting: claim.Voting, View: claim.View,
 				LastCommitted: claim.LastCommitted, LastExecuted: claim.LastExecuted, ClockOffsetMs: peer.ClockOffset.Milliseconds(),
@@ -81,6 +83,17 @@ func (s *server) getStatus() admin.Status {
 		}
 	}
 	return status
+}
+
+// applyVersionLimit returns software with the protocol version that its replica announces, so that the status shows who
+// defers an activation. software may be nil.
+func applyVersionLimit(software *handshake.Software, announced protocol.Version) *handshake.Software {
+	if software == nil || announced == 0 {
+		return software
+	}
+	limited := *software
+	limited.MaxProtocolVersion = announced
+	return &limited
 }
 
 func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool) {

@@ -1,4 +1,4 @@
-# Correct clocks follow slow ones after those are corrected (open)
+# Correct clocks follow slow ones after those are corrected
 
 - **Found by** an independent test of the fix for [a start during a clock step](w19-start-during-clock-step.md), which causes it.
 - **Symptom.** Two of four machines started three days behind, though not behind the last block, and were corrected after 5 s. Payments of today stayed `future_date`, also after a rolling restart.
@@ -12,3 +12,5 @@
 - **Test.** `TestCorrectionOfSlowStartClocksMovesBlockTime` is expected to fail, and checks the remedy. `TestRestartWithoutARebootFollowsNoSlowClocks` fails without the saved time.
 
 **Independent check.** The narrowing was read and its simulator tests were run. The changed test keeps its assertions, but its remedy now needs the saved time deleted.
+
+**Fixed later** by [claiming the machine's clock](../clock-steps.md#a-start-without-evidence), once its damage was bounded. The test is now an ordinary one.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -85,18 +86,23 @@ func (n *Node) updateCandidates() {
 // canRunEpoch reports whether an approval of next may count this replica as available in it.
 func (n *Node) canRunEpoch(next *protocol.Configuration) bool {
 	self := n.identity.Self
-	return next.Epoch == n.identity.Committee.Epoch+1 && next.Version <= protocol.MaxVersion &&
+	return next.Epoch == n.identity.Committee.Epoch+1 && next.Version <= n.getMaxApprovedVersion() &&
 		(!next.IsVoter(self) || n.findSigner(next.Members[self].ReplicaKey) != nil)
 }
 
 // getAnnouncedVersion returns the highest protocol version that this replica approves without a vote. Version 1
 // orders no request, so every quorum must be able to leave it. Version 2 is the only successor that needs no status
-// of the other voters. Earlier builds approve only the lowest version that any voter announces, so they follow.
+// of the other voters.
 func (n *Node) getAnnouncedVersion() protocol.Version {
 	if n.identity.Committee.Version == protocol.Version1 {
 		return protocol.Version2
 	}
-	return protocol.MaxVersion
+	return n.getMaxApprovedVersion()
+}
+
+// getMaxApprovedVersion applies Config.VersionLimit. A replica follows a version that a quorum has activated without it.
+func (n *Node) getMaxApprovedVersion() protocol.Version {
+	return max(cmp.Or(n.versionLimit, protocol.MaxVersion), n.identity.Committee.Version)
 }
 
 // listUpgradeCandidates returns each later protocol version that every voter supports, highest first. Replicas may

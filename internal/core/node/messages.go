@@ -104,7 +104,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		FailedRelays: n.instance.ListFailedRelays(),
 		History:      n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
 		ReceiverLossRate: n.peers.GetPeer(peer).Loss,
-		WallClock:        n.runtime.ReadWallClock(), SentAt: n.runtime.Now(),
+		WallClock:        n.getClaimedTime(), SentAt: n.runtime.Now(),
 	}
 	if observed := n.peers.GetPeer(peer); observed.Status != nil {
 		status.Echo = observed.Status.SentAt + status.SentAt - observed.StatusAt

@@ -56,6 +56,8 @@ type Config struct {
 	Archive backfill.Archive
 	// GetLoss, if set, reports packet loss. It is called on the loop, for peers that have sent a status.
 	GetLoss peers.LossSource
+	// VersionLimit, unless 0, is the highest protocol version whose activation this replica supports.
+	VersionLimit protocol.Version
 	// SaveClockOrigin, if set, is called on the loop with each new trusted time of day at boot time 0. It must not block.
 	SaveClockOrigin func(time.Time)
 	// ClockOrigin is the last such time since the machine started, or zero.
@@ -115,6 +117,8 @@ type Node struct {
 	isStopping     bool
 	// wasMembershipConfirmed is set by confirmMembership.
 	wasMembershipConfirmed bool
+	// versionLimit is Config.VersionLimit.
+	versionLimit protocol.Version
 	// requestedChange is the latest argument of ApproveChange, or nil.
 	requestedChange *protocol.Candidate
 	// divergence is set once execution is known to differ from that of a correct replica.
@@ -133,11 +137,10 @@ func (n *Node) advance() {
 	if proof := n.chain.FindEpochProof(); proof != nil {
 		n.adoptEpochs(n.epochs.Append(proof))
 	}
-	n.checkLoadedClock()
-	n.checkStartClock()
 	if !n.pipeline.IsLoading() {
 		n.startup.Advance(n.GetLastExecuted(), n.instance)
 	}
+	n.checkStartClock()
 	n.instance.AdvanceViews()
 	n.pipeline.Advance()
 	n.instance.Advance()
@@ -179,8 +182,7 @@ func (n *Node) tick() {
 		n.instance.Retransmit()
 		n.startup.ResendRecoveryRequest()
 		n.scrubber.Scrub()
-		n.adoptConfirmedStep()
-		n.saveTrustedOrigin()
+		n.updateClock()
 	}
 	if n.tickCount%(10*protocol.TicksPerStatus) == 0 {
 		n.stateSync.ResendVote()

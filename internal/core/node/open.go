@@ -37,23 +37,22 @@ func Open(config Config) (*Node, error) {
 		config.Logger.Warn("an earlier start resumed from a segment that a restore had left; the log continues from the latest votes")
 		return Open(config)
 	}
-	n := &Node{store: store}
+	n := &Node{store: store, clock: newTrustedClock(config), versionLimit: config.VersionLimit}
 	if err := n.recoverState(config, recovery); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	n.clock.saveOrigin = config.SaveClockOrigin
 	n.resumeClock(config.ClockOrigin)
 	return n, nil
 }
 
 func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.tuning, n.findSigner, n.getLoss = config.Tuning, config.FindSigner, config.GetLoss
-	n.configuredTuning, n.clock.Environment = config.Tuning, config.Environment
+	n.configuredTuning = config.Tuning
 	n.runtime = environment.Runtime{Environment: &n.clock, Logger: config.Logger, OnMark: config.Observer.OnMark}.WrapCallbacks(func(callback func()) {
 		callback()
 		n.advance()
 	})
-	n.runtime.IsClockUnchecked = func() bool { return !n.clock.isChecked }
+	n.runtime.IsClockUnchecked = n.clock.isUnchecked
 	epochs, err := n.loadEpochs(config)
 	if err != nil {
 		return err

@@ -31,6 +31,8 @@ type Status struct {
 	Voting          bool   `json:"voting"`
 	Epoch           uint32 `json:"epoch"`
 	ProtocolVersion int    `json:"protocol_version"`
+	// AnnouncedVersion is the highest protocol version whose activation this replica supports.
+	AnnouncedVersion protocol.Version `json:"announced_version"`
 	// View is the installed view. EnteredView is higher during a view change.
 	View                 uint64 `json:"view"`
 	EnteredView          uint64 `json:"entered_view"`
@@ -95,6 +97,8 @@ type PeerClaim struct {
 	View          uint64 `json:"view"`
 	LastCommitted uint64 `json:"last_committed"`
 	LastExecuted  uint64 `json:"last_executed"`
+	// AnnouncedVersion is the peer's Status.AnnouncedVersion.
+	AnnouncedVersion protocol.Version `json:"announced_version"`
 	// UnreachableVoters lists the voters to which the peer has no working link.
 	UnreachableVoters []int `json:"unreachable_voters,omitempty"`
 }
@@ -157,6 +161,7 @@ func (n *Node) GetStatus() Status {
 	}
 	status.State, status.Reason = n.getState()
 	status.LogStall, status.HasOwnRequests = n.log.GetStall(), n.HasOwnRequests()
+	status.AnnouncedVersion = n.getAnnouncedVersion()
 	status.RefusalReason = n.getRefusalReason()
 	status.ClockSkew, status.ClockStep = n.getClockSkew(), n.clock.filter.GetStep()
 	status.History, status.Sync = n.getHistoryStatus(), n.getSyncStatus()
@@ -187,7 +192,7 @@ func (n *Node) getPeerStatus(id protocol.MemberID) PeerStatus {
 	if claim := peer.Status; claim != nil {
 		status.Claim = &PeerClaim{
 			Epoch: uint32(claim.Epoch), Voting: claim.Voting, View: uint64(claim.InstalledView),
-			LastCommitted: uint64(claim.LastCommitted), LastExecuted: uint64(claim.LastExecuted),
+			LastCommitted: uint64(claim.LastCommitted), LastExecuted: uint64(claim.LastExecuted), AnnouncedVersion: claim.MaxVersion,
 		}
 		for _, voter := range n.identity.Committee.ListVoters() {
 			if voter != id && (int(voter) >= len(claim.Distances) || claim.Distances[voter] == protocol.DistanceUnreachable) {

@@ -9,11 +9,15 @@ const (
 	Tolerance = 2 * time.Second
 	// AdoptionDelay is how long a step beyond Tolerance must last before it is trusted.
 	AdoptionDelay = time.Hour
+	// MaxLead is the largest lead of a replica's clock that it trusts without evidence. An idle ledger commits a block a day.
+	MaxLead = 25 * time.Hour
 )
 
 // Filter derives the trusted time from readings of the wall clock and the boot clock. The zero value
 // trusts its first reading. It is deterministic, and not safe for concurrent use.
 type Filter struct {
+	// LimitsLead means that only AdoptStep adopts a step ahead by more than MaxLead, however long it lasts.
+	LimitsLead bool
 	// Each origin is the time of day at boot time 0: by the last trusted reading, and by the last reading.
 	trustedOrigin, latestOrigin time.Time
 	// steppedAt is the boot time of the last step.
@@ -27,7 +31,9 @@ func (f *Filter) AddReading(wallTime time.Time, bootTime time.Duration) time.Tim
 		f.steppedAt = bootTime
 	}
 	f.latestOrigin = origin
-	if f.trustedOrigin.IsZero() || f.GetStep().Abs() <= Tolerance || bootTime-f.steppedAt >= AdoptionDelay {
+	isTooFarAhead := f.LimitsLead && f.GetStep() > MaxLead
+	hasLasted := bootTime-f.steppedAt >= AdoptionDelay && !isTooFarAhead
+	if f.trustedOrigin.IsZero() || f.GetStep().Abs() <= Tolerance || hasLasted {
 		f.AdoptStep()
 	}
 	return f.trustedOrigin.Add(bootTime)
@@ -41,6 +47,11 @@ func (f *Filter) GetOrigin() time.Time { return f.latestOrigin }
 
 // AdoptStep trusts the last reading.
 func (f *Filter) AdoptStep() { f.trustedOrigin = f.latestOrigin }
+
+// ShortenLead moves the trusted time ahead by distance, but not past the last reading, which is ahead of it.
+func (f *Filter) ShortenLead(distance time.Duration) {
+	f.trustedOrigin = f.trustedOrigin.Add(min(distance, f.GetStep()))
+}
 
 // IgnoreLead treats the last reading as a step of lead at bootTime, although it may have been the first.
 func (f *Filter) IgnoreLead(lead, bootTime time.Duration) {

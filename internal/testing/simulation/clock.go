@@ -26,6 +26,11 @@ func (s *Simulation) ClearClockOrigins(addresses ...protocol.MemberID) {
 	s.forEachProcess(addresses, func(p *process) { p.clockOrigin = time.Time{} })
 }
 
+// ConfirmClocks does what the operators of running processes do with "viewsync clock confirm".
+func (s *Simulation) ConfirmClocks(addresses ...protocol.MemberID) {
+	s.forEachProcess(addresses, func(p *process) { p.instance.node.ConfirmClock(startTime.Add(p.wallClockError)) })
+}
+
 func (i *instance) ReadWallClock() protocol.Timestamp {
 	return i.simulation.GetTrueTime() + protocol.Timestamp(i.process.wallClockError)
 }

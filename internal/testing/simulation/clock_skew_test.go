@@ -16,10 +16,10 @@ func TestOnlyTheWrongClocksReportSkewUntilTheyAreCorrected(t *testing.T) {
 		}
 		requireEqual(s, "the ignored lead", s.GetStatus(1).ClockStep.Round(time.Second), clockErrors[1])
 		for _, peer := range s.GetStatus(0).Peers {
-			requireEqual(s, "the offset of a peer", peer.ClockOffset.Round(time.Second), min(clockErrors[protocol.MemberID(peer.ID)], 0))
+			requireEqual(s, "the offset of a peer", peer.ClockOffset.Round(time.Second), clockErrors[protocol.MemberID(peer.ID)])
 		}
 		for _, peer := range s.GetStatus(2).Peers {
-			requireEqual(s, "the offset of a peer from the slow clock", peer.ClockOffset.Round(time.Second), -clockErrors[2])
+			requireEqual(s, "the offset of a peer from the slow clock", peer.ClockOffset.Round(time.Second), clockErrors[protocol.MemberID(peer.ID)]-clockErrors[2])
 		}
 		s.SetWallClockError(0, 1, 2)
 		s.RunFor(time.Second)

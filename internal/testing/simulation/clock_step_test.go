@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // requireBlockTimeError saves requests until a block has new readings, and compares its time with the true time.
@@ -133,15 +132,13 @@ func TestStartOfAQuorumDuringAClockStepDoesNotMoveBlockTime(t *testing.T) {
 		s.Start(1, 2, 3)
 		s.RunFor(5 * time.Second)
 		s.SaveRequest(1, 5*time.Second)
-		knownbug.ExpectFailure(t, "W19", func(t testing.TB) {
-			if lead := time.Duration(s.GetExecutedBlock(s.GetLastExecuted()).Time - s.GetTrueTime()); lead > time.Minute {
-				t.Errorf("the block time is %v ahead, expected at most a minute", lead)
-			}
-		})
+		if lead := time.Duration(s.GetExecutedBlock(s.GetLastExecuted()).Time - s.GetTrueTime()); lead > time.Minute {
+			t.Errorf("the block time is %v ahead, expected at most a minute", lead)
+		}
 	})
 }
 
-// Correct clocks that start beside f+1 slow ones follow them, so no status confirms the correction of the slow ones.
+// Correct clocks that start beside f+1 slow ones follow them, but claim their own time, which proves the correction of the slow ones.
 func TestCorrectionOfSlowStartClocksMovesBlockTime(t *testing.T) {
 	const lag = 72 * time.Hour
 	runSchedule(t, Config{Size: 4, WallClockErrors: map[protocol.MemberID]time.Duration{0: -lag, 1: -lag}}, func(s *Simulation) {
@@ -149,11 +146,9 @@ func TestCorrectionOfSlowStartClocksMovesBlockTime(t *testing.T) {
 		s.SetWallClockError(0, 0, 1)
 		s.RunFor(5 * time.Second)
 		s.SaveRequest(1, 5*time.Second)
-		knownbug.ExpectFailure(t, "H120", func(t testing.TB) {
-			if actual := time.Duration(s.GetTrueTime() - s.GetExecutedBlock(s.GetLastExecuted()).Time); actual > time.Minute {
-				t.Errorf("the block time is %v behind, expected at most a minute", actual)
-			}
-		})
+		if actual := time.Duration(s.GetTrueTime() - s.GetExecutedBlock(s.GetLastExecuted()).Time); actual > time.Minute {
+			t.Errorf("the block time is %v behind, expected at most a minute", actual)
+		}
 		s.Kill(1, 2, 3)
 		s.ClearClockOrigins(1, 2, 3)
 		s.Start(1, 2, 3)
