@@ -104,7 +104,7 @@ type LossRate int64
 // LossPercent is the LossRate of one packet in a hundred.
 const LossPercent LossRate = 10_000
 
-// Special values of Status.Distances. Earlier builds send 255 for an unknown distance, and never report a lost link.
+// Special values of Status.Distances.
 const (
 	// DistanceUnknown also stands for any longer round trip.
 	DistanceUnknown = 254

@@ -50,8 +50,7 @@ func (r *Reader) AdoptEpochs(epochs *protocol.Epochs) {
 
 // RaiseMinimumSequence makes QueryAgreedAnswer and QueryGovernance count only replicas that have executed the saved
 // block sequence. f+1 correct replicas can be stale beside a working quorum, so only the block of an ordered request
-// makes a later query reflect everything that was saved before that request. Builds without protocol version 4 apply
-// the minimum only to QueryGovernance.
+// makes a later query reflect everything that was saved before that request.
 func (r *Reader) RaiseMinimumSequence(sequence protocol.Sequence) {
 	for {
 		if known := r.minimumSequence.Load(); known >= uint64(sequence) || r.minimumSequence.CompareAndSwap(known, uint64(sequence)) {

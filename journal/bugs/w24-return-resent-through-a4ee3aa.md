@@ -25,3 +25,5 @@ These come from reading both builds. The wrong answer needs no new program: a ga
 | The ledger refuses claims of a4ee3aa | They have the form of those of 7ebecb2, which must keep working |
 | A new gateway takes the session from any older payer | The older one claims again whenever the new one is down, which is the trigger |
 | Sign the old encoding under version 4, where its ID no longer expires | Returns would lose their date and `end_to_end_id` |
+
+**Closed** by [refusing the older programs](../older-programs.md).

@@ -1,4 +1,4 @@
-# W252: a retried status change undoes a later one (open for earlier gateways)
+# W252: a retried status change undoes a later one
 
 - **Found by** a review of the journal. It was a stated limit of [W2](w2-stale-status-change.md).
 - **Symptom.** An unblock executes, its answer is lost, and a block is confirmed. The retry of the unblock then opens the account.
@@ -30,3 +30,5 @@ Upgrading all of the member's gateways ends the bug. `TestStatusChangeThatAnEarl
 
 **Independent check.** On real processes under version 3, the retry of an unblock got 409 at the payer and at a standby, also after a kill or pause of the payer and after version 4 had activated.
 Before the fix, each opened the account. The replaced test is stricter.
+
+**Closed** by [refusing the older programs](../older-programs.md).

@@ -1,4 +1,4 @@
-# W420: a late copy passes a fence through a standby of an earlier release (narrowed)
+# W420: a late copy passes a fence through a standby of an earlier release
 
 - **Found by** an independent check of clients' records during an upgrade.
 - **Symptom.** An upgraded payer answered 404. A late copy of the payment, with a fencing token, then reached a standby of 7ebecb2 and settled.
@@ -19,3 +19,5 @@ A second late copy has the bytes of a live caller's retry, and a gateway of an e
 `TestFenceRefusesACallFromAStandbyOfAnEarlierRelease` fails without the fix, and has an expected failure for the second copy.
 
 **Independent check.** On real processes the late copy through a standby of 7ebecb2 was refused. So was every attempt of a return, which is [fixed](l530-returns-through-an-earlier-standby.md).
+
+**Closed** by [refusing the older programs](../older-programs.md).

@@ -1,4 +1,4 @@
-# W421: an earlier gateway misreports the resend of a rejected funding (open)
+# W421: an earlier gateway misreports the resend of a rejected funding
 
 - **Found by** an independent check of clients' records during an upgrade.
 - **Symptom.** Under protocol version 4, a member resends a funding or defunding that was rejected for another agent. A gateway of 7ebecb2 answers `duplicate_id` in place of the first reason,
@@ -19,3 +19,5 @@ The first reason could be returned in place of `duplicate_id`, but the released 
 and would not keep them from reading history. Upgrading the gateway ends the bug.
 
 `TestReleasedGatewayReadsTheResultsOfTheHighestVersion` has an expected failure.
+
+**Closed** by [refusing the older programs](../older-programs.md).

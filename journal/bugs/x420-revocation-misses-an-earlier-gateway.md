@@ -1,4 +1,4 @@
-# X420: a gateway of an earlier release keeps a token that another has revoked (open)
+# X420: a gateway of an earlier release keeps a token that another has revoked
 
 - **Found by** an independent check of clients' records during an upgrade.
 - **Symptom.** A token was revoked at the upgraded payer. It still paid through a standby of 7ebecb2.
@@ -12,3 +12,5 @@ Refusing all of its calls after a revocation would stop the valid tokens too, an
 Revoking the token in that gateway's directory works as it always has, and upgrading the gateway ends the bug.
 
 `TestReleasedGatewayRefusesATokenThatIsRevokedAtAnUpgradedOne` is expected to fail.
+
+**Closed** by [refusing the older programs](../older-programs.md).

@@ -19,20 +19,19 @@ const accountQueueLength = 6
 
 var accountColumns = csvfile.AccountExportHeadings
 
-// unknownStatus stands for the status that a replica of an earlier build does not list. No cluster can be formed from it.
-const unknownStatus = "unknown"
-
-// accountRecord is an account as a replica lists it. One byte of status follows.
+// accountRecord is an account as a replica lists it.
 type accountRecord struct {
 	id      []byte
 	member  protocol.MemberID
 	balance int64
+	status  payment.AccountStatus
 }
 
 func (r *accountRecord) Code(c *protocol.Codec) {
 	c.Bytes(&r.id, payment.MaxAccountIDSize)
 	protocol.Uint16(c, &r.member)
 	protocol.Uint64(c, &r.balance)
+	protocol.Uint8(c, &r.status)
 }
 
 // EncodeAccounts is the replica's side of WriteAccounts. Each record is valid until the next.
@@ -41,8 +40,9 @@ func EncodeAccounts(accounts iter.Seq[payment.Account]) iter.Seq[[]byte] {
 		var record accountRecord
 		var encoded []byte
 		for account := range accounts {
-			record = accountRecord{append(record.id[:0], account.ID...), protocol.MemberID(account.Member), account.Balance}
-			if encoded = append(protocol.Append(encoded[:0], &record), byte(account.Status)); !yield(encoded) {
+			record = accountRecord{append(record.id[:0], account.ID...), protocol.MemberID(account.Member), account.Balance, account.Status}
+			encoded = protocol.Append(encoded[:0], &record)
+			if !yield(encoded) {
 				return
 			}
 		}
@@ -72,11 +72,10 @@ func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 	rows := csvfile.NewWriter(buffer)
 	var record accountRecord
 	for _, encoded := range records {
-		status, err := decodeAccount(encoded, &record)
-		if err != nil {
+		if err := protocol.Decode(encoded, &record); err != nil {
 			return nil, err
 		}
-		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance}, status, e.MemberNames); err != nil {
+		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance, Status: record.status}, e.MemberNames); err != nil {
 			return nil, err
 		}
 	}
@@ -84,17 +83,10 @@ func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 	return buffer.Bytes(), err
 }
 
-func decodeAccount(encoded []byte, record *accountRecord) (status string, _ error) {
-	if last := len(encoded) - 1; last >= 0 && protocol.Decode(encoded[:last], record) == nil {
-		return payment.AccountStatus(encoded[last]).String(), nil
-	}
-	return unknownStatus, protocol.Decode(encoded, record)
-}
-
 // writeAccount names the owner, so that a cluster whose members have other numbers refuses the row.
-func writeAccount(rows *csvfile.Writer, account payment.Account, status string, memberNames []string) error {
+func writeAccount(rows *csvfile.Writer, account payment.Account, memberNames []string) error {
 	if account.Member >= len(memberNames) {
 		return fmt.Errorf("an account belongs to member %d, but the cluster file has %d members", account.Member, len(memberNames))
 	}
-	return rows.WriteRow(csvfile.EscapeAccountID(account.ID), strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], status)
+	return rows.WriteRow(csvfile.EscapeAccountID(account.ID), strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], account.Status.String())
 }

@@ -32,7 +32,7 @@ func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) e
 		return err
 	}
 	for account := range e.Ledger.ListAccounts() {
-		if err := writeAccount(rows, account, account.Status.String(), e.MemberNames); err != nil {
+		if err := writeAccount(rows, account, e.MemberNames); err != nil {
 			return err
 		}
 	}
