@@ -120,7 +120,13 @@ func (e *Engine) HasStaleProposal() bool {
 		return false
 	}
 	for sequence := max(e.getWindowStart(), e.getHighestCertifiedID().Sequence) + 1; sequence <= e.view.lastProposed.Sequence; sequence++ {
-		if proposed := e.view.proposals[sequence]; proposed != nil && e.clock.mayBeRefused(proposed.Block) {
+		proposed := e.view.proposals[sequence]
+		if proposed == nil {
+			continue
+		}
+		// A slow voter has accepted the block long before its PREPARE arrives.
+		mayPrepareFollow := e.clock.allowsSlowPrepares && !e.clock.isOlder(proposed.ProposedAt, slowRecentTimeouts)
+		if !mayPrepareFollow && e.clock.mayBeRefused(proposed.Block) {
 			return true
 		}
 	}
@@ -139,10 +145,6 @@ func (c *blockClock) IsRecent(basis protocol.Rank) bool {
 	}
 	return c.isPreparedWithin(basis, recentTimeouts)
 }
-
-// AllowSlowPrepares says whether the entered view is extended for a voter with syncs of seconds. A leader would otherwise
-// propose one empty block after the other, each certified too late to be the basis of a reading.
-func (e *Engine) AllowSlowPrepares(isAllowed bool) { e.clock.allowsSlowPrepares = isAllowed }
 
 func (c *blockClock) isPreparedWithin(basis protocol.Rank, timeoutCount time.Duration) bool {
 	count := c.countPrepares(basis)

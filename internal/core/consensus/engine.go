@@ -63,8 +63,7 @@ type Engine struct {
 	view viewState
 	// firstLeadableView excludes the views that an earlier process may have started.
 	firstLeadableView protocol.View
-	// viewChanges holds each replica's latest VIEW-CHANGE for a view that this replica leads, and claims
-	// those of their claims that have not proved invalid.
+	// viewChanges holds each replica's latest VIEW-CHANGE, and claims those of their claims that have not proved invalid.
 	viewChanges []*protocol.ViewChange
 	claims      *protocol.Collector[*protocol.Claim]
 	clock       *blockClock
@@ -103,6 +102,7 @@ type viewState struct {
 	lastProposed *protocol.Block
 	selector     *mempool.Selector
 	relay        certificateRelay
+	slowQuorum   slowQuorumState
 	// isLeaderFaulty is set by an invalid or equivocating proposal.
 	isLeaderFaulty bool
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"time"
 
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/mempool"
@@ -18,6 +19,8 @@ type proposedBlock struct {
 	proposal *protocol.Proposal
 	// items is nil until every batch is held.
 	items []*mempool.Item
+	// preparedAt is when this process queued its PREPARE, or 0. It relays the proposal no sooner than nextRelayAt.
+	preparedAt, nextRelayAt time.Duration
 }
 
 // getWindowStart returns the sequence above which proposals and votes of the entered view matter.
@@ -141,6 +144,7 @@ func (e *Engine) prepareNextBlock() bool {
 	}
 	e.clock.RecordPrepare(id.Rank())
 	e.votes.RecordPrepare(id)
+	entry.preparedAt = e.runtime.Now()
 	e.persistVotes(func() { e.sendVote(protocol.PhasePrepare, id) })
 	return true
 }

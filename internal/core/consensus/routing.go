@@ -11,7 +11,8 @@ const neededTimeouts = 2
 // shouldBroadcastVotes reports whether this replica sends its votes to every replica. Replicas need not
 // agree: the leader receives every vote and sends certificates to whoever needs them.
 func (e *Engine) shouldBroadcastVotes() bool {
-	return e.tuning.BroadcastVotes || e.timing.Distance() >= e.tuning.BroadcastRoundTrip
+	isDistant := e.timing.Distance() >= e.tuning.BroadcastRoundTrip
+	return e.tuning.BroadcastVotes || isDistant || e.view.slowQuorum.policy.BroadcastsStatements
 }
 
 // FillStatus tells the leader whether this replica forms certificates from broadcast votes in time. See

@@ -48,33 +48,41 @@ func (e *Engine) sendViewChange() {
 		return
 	}
 	e.view.viewChange = e.identity.NewViewChange(e.votes.EnteredView(), e.highest)
-	if e.IsLeader() {
-		e.HandleViewChange(e.identity.Self, e.view.viewChange)
-	} else {
+	e.broadcastViewChange()
+	e.HandleViewChange(e.identity.Self, e.view.viewChange)
+	if !e.IsLeader() {
 		e.runtime.Send(e.GetLeader(), e.view.viewChange)
 	}
 }
 
-// HandleViewChange keeps a peer's latest claim for a view that this replica leads. Signatures are
-// checked only when a quorum has claimed the entered view.
+// HandleViewChange keeps a peer's latest claim. Signatures are checked only when a quorum has claimed the entered view.
 func (e *Engine) HandleViewChange(from protocol.MemberID, message *protocol.ViewChange) {
 	claim := &message.Claim
-	if e.verifier.IsSignedBySender(from, claim) && claim.View >= e.votes.EnteredView() && e.committee.Leader(claim.View) == e.identity.Self && claim.Highest.View < claim.View {
+	if e.verifier.IsSignedBySender(from, claim) && claim.View >= e.votes.EnteredView() && claim.Highest.View < claim.View {
 		e.viewChanges[from] = message
 		e.claims.Put(claim)
 		e.view.hasNewClaims = e.view.hasNewClaims || claim.View == e.votes.EnteredView()
 	}
 }
 
-// buildNewView starts the entered view once a quorum's claims and the highest certificate are valid.
-// A claim that fails is dropped, and the rest are tried again.
+// mayStartView reports whether this replica may send the NEW-VIEW of view now. That holds at most once for a view.
+func (e *Engine) mayStartView(view protocol.View) bool {
+	isAwaitingNewView := view == e.votes.EnteredView() && !e.IsViewInstalled()
+	return isAwaitingNewView && e.view.isDurable && e.IsLeader() && e.CanLead()
+}
+
+// buildNewView builds the NEW-VIEW of the entered view, or a follower's draft of it, once a quorum's claims and the
+// highest certificate are valid. A claim that fails is dropped, and the rest are tried again.
 func (e *Engine) buildNewView() {
-	if !e.view.hasNewClaims || e.view.isBuildingNewView || !e.view.isDurable || !e.IsLeader() || !e.CanLead() {
+	view := e.votes.EnteredView()
+	isNeeded := e.mayStartView(view) || e.needsDraft(view)
+	if !isNeeded || !e.view.hasNewClaims || e.view.isBuildingNewView {
 		return
 	}
-	view, quorum := e.votes.EnteredView(), e.committee.Quorum()
+	e.view.hasNewClaims = false
+	quorum := e.committee.Quorum()
 	claims := e.claims.Select(quorum, func(claim *protocol.Claim) bool { return claim.View == view && !e.verifier.IsQuarantined(claim.Signer) })
-	if e.view.hasNewClaims = false; claims == nil {
+	if claims == nil {
 		return
 	}
 	highest := e.viewChanges[slices.MaxFunc(claims, func(a, b *protocol.Claim) int { return a.Highest.Compare(b.Highest) }).Signer]
@@ -102,27 +110,41 @@ func (e *Engine) buildNewView() {
 			return
 		}
 		peers.VerifySelection(e.verifier, e.claims, claims[:quorum], func(areValid bool) {
-			if endAttempt(!areValid); areValid && e.votes.EnteredView() == view && e.CanLead() {
-				e.startView(claims[:quorum], highest.Highest)
+			endAttempt(!areValid)
+			if areValid {
+				e.completeNewView(view, claims[:quorum], highest.Highest)
 			}
 		})
 	})
 }
 
-func (e *Engine) startView(claims []*protocol.Claim, anchor protocol.CertifiedBlock) {
+// completeNewView takes a verified quorum of claims for view, and their anchor.
+func (e *Engine) completeNewView(view protocol.View, claims []*protocol.Claim, anchor protocol.CertifiedBlock) {
 	values := make([]protocol.Claim, len(claims))
 	for index, claim := range claims {
 		values[index] = *claim
 	}
-	newView := e.identity.NewNewView(e.votes.EnteredView(), values, anchor)
-	e.runtime.Broadcast(newView)
-	e.installView(newView)
-	e.view.lastProposed = e.committee.GetHeader(anchor)
+	switch {
+	case e.mayStartView(view):
+		e.startView(e.identity.NewNewView(view, values, anchor))
+	case e.needsDraft(view):
+		e.view.slowQuorum.draft = e.identity.NewNewView(view, values, anchor)
+	}
 }
 
-// HandleNewView verifies and installs a NEW-VIEW from any peer.
+func (e *Engine) startView(newView *protocol.NewView) {
+	e.runtime.Broadcast(newView)
+	e.installView(newView)
+	e.view.lastProposed = e.committee.GetHeader(newView.Anchor)
+}
+
+// HandleNewView verifies and installs a NEW-VIEW from any peer. The view's leader also takes a follower's draft.
 func (e *Engine) HandleNewView(from protocol.MemberID, newView *protocol.NewView) {
-	if newView.View > e.GetInstalledView() {
+	isDraft := newView.Signer == from && e.committee.Leader(newView.View) == e.identity.Self
+	switch {
+	case isDraft:
+		e.handleDraft(from, newView)
+	case newView.View > e.GetInstalledView():
 		e.verifier.Verify(from, func() error { return e.committee.VerifyNewView(newView) }, func() { e.installView(newView) })
 	}
 }

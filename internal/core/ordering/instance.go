@@ -74,7 +74,7 @@ func Replace(config Config, identity *protocol.Identity, previous *Instance) *In
 	i.origin.InheritRequests(previous.origin)
 	previous.dropOrderedObligations(identity.Committee.Base)
 	i.availability.InheritObligations(previous.availability)
-	i.pacemaker.Inherit(previous.pacemaker)
+	i.pacemaker.InheritTimers(previous.pacemaker)
 	return i
 }
 
@@ -168,7 +168,7 @@ func (i *Instance) maySendApprovals() bool {
 	return i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() && !i.config.Log.IsHung()
 }
 
-// Tick fetches what is missing and judges the leader.
+// Tick fetches what is missing and checks the leader's timeouts.
 func (i *Instance) Tick() {
 	i.approvals.expireJoinerApprovals()
 	i.origin.Tick()

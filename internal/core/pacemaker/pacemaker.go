@@ -1,11 +1,8 @@
-// Package pacemaker decides when to suspect a view, and forms timeout certificates. It is deterministic
-// and performs no I/O.
+// Package pacemaker decides when to suspect a view, and forms timeout certificates. It is deterministic and performs
+// no I/O. docs/timing.md explains its rules, and the scripts in testdata show each by an example.
 package pacemaker
 
 import (
-	"cmp"
-	"slices"
-
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/consensus"
 	"mirova.example/viewsync/internal/core/environment"
@@ -31,79 +28,80 @@ type Pacemaker struct {
 	suspects  *protocol.Collector[*protocol.Suspect]
 	renewedAt []peers.QuorumTime
 	ownReason reason
+	// isRecountDue is set when suspects or view has changed since the last count.
+	isRecountDue bool
 	// lastLeftView is the highest view that this replica had left in the previous epoch.
 	lastLeftView  protocol.View
-	hasChanged    bool
 	isHandoverDue bool
 
-	// view was entered at enteredAt, possibly in an earlier epoch, and observed describes it at judgedAt.
-	view                protocol.View
-	enteredAt, judgedAt peers.QuorumTime
-	observed            observation
-	pending             sample
-	extension           extension
-	// createdAt is the start of the epoch.
-	createdAt peers.QuorumTime
+	// view follows the engine's entered view at each Advance. It was entered at enteredAt, possibly in an earlier epoch.
+	view           protocol.View
+	enteredAt      peers.QuorumTime
+	epochStartedAt peers.QuorumTime
+	// observed describes view at observedAt, which trails the clock while this replica lacks certified blocks.
+	// observedAt moves to nextSample once the blocks of that sample have committed.
+	observed   observation
+	observedAt peers.QuorumTime
+	nextSample sample
+
+	// backoff applies to the views that are multiples of extensionPeriod.
+	backoff         backoff
+	extensionPeriod protocol.View
 }
 
 // New returns the pacemaker of engine, which was built from config and has entered a view.
 func New(config consensus.Config, placement *peers.Placement, engine *consensus.Engine) *Pacemaker {
+	committee := config.Identity.Committee
 	clock := config.Peers.QuorumClock()
 	return &Pacemaker{
-		runtime: config.Runtime, identity: config.Identity, committee: config.Identity.Committee, tuning: config.Tuning,
-		peers: config.Peers, clock: clock, verifier: config.Verifier, chain: config.Chain, engine: engine, placement: placement,
-		suspects: protocol.NewCollector[*protocol.Suspect](config.Identity.Committee), view: engine.GetEnteredView(),
-		enteredAt: clock.Now(), judgedAt: clock.Now(), createdAt: clock.Now(),
-		renewedAt: make([]peers.QuorumTime, config.Identity.Committee.MemberCount()),
+		runtime:         config.Runtime,
+		identity:        config.Identity,
+		committee:       committee,
+		tuning:          config.Tuning,
+		peers:           config.Peers,
+		clock:           clock,
+		verifier:        config.Verifier,
+		chain:           config.Chain,
+		engine:          engine,
+		placement:       placement,
+		suspects:        protocol.NewCollector[*protocol.Suspect](committee),
+		renewedAt:       make([]peers.QuorumTime, committee.MemberCount()),
+		view:            engine.GetEnteredView(),
+		enteredAt:       clock.Now(),
+		epochStartedAt:  clock.Now(),
+		observedAt:      clock.Now(),
+		extensionPeriod: computeExtensionPeriod(committee),
 	}
 }
 
-// HandleSuspect keeps a peer's highest SUSPECT.
-func (p *Pacemaker) HandleSuspect(from protocol.MemberID, suspect *protocol.Suspect) {
-	if !p.verifier.IsSignedBySender(from, suspect) || suspect.View < p.engine.GetEnteredView() {
-		return
+// InheritTimers continues the pacemaker of the previous epoch. An epoch starts in the view that proposed it, so this
+// replica suspects again every view that it had left.
+func (p *Pacemaker) InheritTimers(previous *Pacemaker) {
+	p.backoff = previous.backoff
+	// The engines share one vote record, so previous.engine already reports the view of the new epoch.
+	hasLeftView := previous.view > p.view
+	hasSameLeader := previous.view == p.view && previous.committee.Leader(p.view) == p.committee.Leader(p.view)
+	switch {
+	case hasLeftView && p.engine.MayVote():
+		p.lastLeftView = previous.view - 1
+		p.suspectView(p.lastLeftView, reasonJoined)
+	case hasSameLeader:
+		p.enteredAt = previous.enteredAt
+		p.observed.Score = previous.observed.Score
 	}
-	if p.renewedAt[from] = p.clock.Now(); !p.hasSuspected(from, suspect.View) {
-		// Raising a SUSPECT that already covers the entered view matters only once f+1 replicas suspect it.
-		p.hasChanged = p.hasChanged || !p.hasSuspected(from, p.view) || p.hasSuspected(p.identity.Self, p.view)
-		p.suspects.Put(suspect)
-	}
-}
-
-func (p *Pacemaker) hasSuspected(replica protocol.MemberID, view protocol.View) bool {
-	return p.suspects.Get(replica) != nil && p.suspects.Get(replica).View >= view
-}
-
-func (p *Pacemaker) suspectView(view protocol.View, cause reason) {
-	if p.renewedAt[p.identity.Self] = p.clock.Now(); p.hasSuspected(p.identity.Self, view) || !p.identity.IsVoter() {
-		return
-	}
-	p.runtime.Mark("suspect_" + string(cause))
-	p.runtime.Logger.Info("suspecting view", "view", view, "leader", p.committee.Leader(view), "reason", cause,
-		"timeout", p.observed.Timeout, "age", p.observed.Age, "leader_wait", p.observed.LeaderWait, "score", p.observed.Score,
-		"silence", p.observed.Silence, "urgent", p.observed.IsUrgent, "queue_allowance", p.observed.QueueAllowance,
-		"clock_speed", p.peers.Timing().GetClockSpeed())
-	p.suspects.Put(p.identity.NewSuspect(view))
-	p.hasChanged, p.ownReason = true, cause
-	p.runtime.Broadcast(p.suspects.Get(p.identity.Self))
-}
-
-// GetOwnSuspect returns this replica's SUSPECT unless it is obsolete.
-func (p *Pacemaker) GetOwnSuspect() *protocol.Suspect {
-	if p.hasSuspected(p.identity.Self, p.engine.GetEnteredView()) {
-		return p.suspects.Get(p.identity.Self)
-	}
-	return nil
 }
 
 // BeginShutdown makes this replica hand over the next view that it leads. It does so once, because
 // replicas that all stop together would otherwise pass leadership around until they exit.
 func (p *Pacemaker) BeginShutdown() { p.isHandoverDue = true }
 
+// IsLate reports whether a pending commit was late at the last tick, through the fault of any leader.
+func (p *Pacemaker) IsLate() bool { return p.observed.exceedsLimit(p.observed.Age, latePercent) }
+
 // Advance applies the rules that need no timer.
 func (p *Pacemaker) Advance() {
-	if view := p.engine.GetEnteredView(); view != p.view {
-		p.enterView(view)
+	if p.engine.GetEnteredView() != p.view {
+		p.enterView(p.engine.GetEnteredView())
 	}
 	leader := p.committee.Leader(p.view)
 	switch {
@@ -120,58 +118,106 @@ func (p *Pacemaker) Advance() {
 	case p.peers.IsDownDuringContact(leader):
 		p.suspectView(p.view, reasonUnresponsive)
 	}
-	if p.hasChanged {
+	if p.isRecountDue {
 		p.countSuspects()
 	}
 }
 
-// countSuspects joins the (f+1)-th highest SUSPECT and certifies the quorum-th highest.
-func (p *Pacemaker) countSuspects() {
-	var current []*protocol.Suspect
-	for p.hasChanged {
-		p.hasChanged = false
-		current = p.suspects.Select(p.committee.WeakQuorum(), func(suspect *protocol.Suspect) bool { return suspect.View >= p.view })
-		if current == nil {
-			return
-		}
-		slices.SortStableFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(b.View, a.View) })
-		// This replica's own SUSPECT and those of f faulty voters must not renew each other.
-		if p.engine.MayVote() && (len(current) > p.committee.WeakQuorum() || !p.hasSuspected(p.identity.Self, p.view)) {
-			p.suspectView(current[p.committee.MaxFaulty()].View, reasonJoined)
+// enterView counts the view that ends as failed if its leader was near a limit, since most voters join a SUSPECT
+// before their own limit is reached.
+func (p *Pacemaker) enterView(view protocol.View) {
+	o := &p.observed
+	hasFailed := o.exceedsLimit(o.LeaderWait, firstProposalPercent/2) || o.exceedsLimit(o.Score, scorePercent/2)
+	if hasFailed {
+		hasDoubled := p.backoff.recordFailedView(p.committee.MaxFaulty())
+		if hasDoubled {
+			p.runtime.Mark("timeout_doubled")
 		}
 	}
-	if len(current) < p.committee.Quorum() {
+	p.view = view
+	p.enteredAt = p.clock.Now()
+	p.isRecountDue = true
+	o.LeaderWait = 0
+	o.Score = 0
+	p.skipUnreachableLeaders()
+}
+
+// Tick applies the rules that depend on time. pendingSince is the start of the oldest pending commit, or 0.
+// hasBatches says whether this replica holds unordered batches.
+func (p *Pacemaker) Tick(pendingSince peers.QuorumTime, hasBatches bool) {
+	p.Advance()
+	p.isRecountDue = true
+	p.skipUnreachableLeaders()
+	p.updateObservation(pendingSince, hasBatches)
+	p.applySlowQuorumPolicy()
+	if p.engine.HasStaleProposal() {
+		p.suspectView(p.view, reasonHandover)
+	}
+	if p.tuning.FreezeViewTimers || !p.engine.MayVote() || p.view == 0 {
 		return
 	}
-	current = current[:p.committee.Quorum()]
-	certificate := &protocol.TimeoutCertificate{View: current[len(current)-1].View}
-	slices.SortFunc(current, func(a, b *protocol.Suspect) int { return cmp.Compare(a.Signer, b.Signer) })
-	for _, suspect := range current {
-		certificate.Suspects = append(certificate.Suspects, *suspect)
+	p.dropExpiredSuspects()
+	p.checkPlacement()
+	if p.engine.IsLeader() {
+		p.checkOwnHealth()
+		return
 	}
-	peers.VerifySelection(p.verifier, p.suspects, current, func(areValid bool) {
-		if p.hasChanged = true; areValid {
-			p.engine.LeaveView(certificate)
-		}
-	})
+	cause := checkLeaderTimeout(p.observed)
+	if cause != "" && p.peers.IsQuorumReachable() {
+		p.suspectView(p.view, cause)
+	}
+}
+
+// checkOwnHealth hands over the view of a leader that is isolated or degraded. A leader applies no other timeout to
+// itself, because its SUSPECT ends its view, which one replica's deadline must not do.
+func (p *Pacemaker) checkOwnHealth() {
+	quorumHeardAt := max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt())
+	isIsolated := p.observed.exceedsLimit(p.scaleDuration(p.runtime.Now()-quorumHeardAt), deadlinePercent)
+	isDegraded := p.peers.GetDegradedDuration() > p.committee.BaseTimeout
+	if isIsolated || isDegraded {
+		p.suspectView(p.view, reasonHandover)
+	}
+}
+
+// checkPlacement suspects every view before the next one of a better placed leader. The leader only joins, because
+// the others would respond to its SUSPECT by ending just this view.
+func (p *Pacemaker) checkPlacement() {
+	if !p.engine.IsViewInstalled() || !p.peers.IsQuorumReachable() {
+		return
+	}
+	p.placement.Tick(p.view)
+	candidate, found := p.placement.FindBetterLeader(p.view)
+	if !found || p.engine.IsLeader() {
+		return
+	}
+	view := p.view
+	for p.committee.Leader(view+1) != candidate {
+		view++
+	}
+	p.suspectView(view, reasonMisplaced)
 }
 
 // skipUnreachableLeaders suspects, at once, up to f consecutive views whose leaders are unreachable.
 // An entered view that is not installed was entered by a timeout certificate or an epoch proof.
 func (p *Pacemaker) skipUnreachableLeaders() {
-	if p.view == 0 || p.engine.IsViewInstalled() || !p.engine.MayVote() || !p.peers.IsQuorumReachable() {
+	isChangingView := p.view > 0 && !p.engine.IsViewInstalled()
+	if !isChangingView || !p.engine.MayVote() || !p.peers.IsQuorumReachable() {
 		return
 	}
-	count := 0
-	for ; count < p.committee.MaxFaulty(); count++ {
-		leader := p.committee.Leader(p.view + protocol.View(count))
-		peer := p.peers.GetPeer(leader)
-		isSilent := !p.tuning.FreezeViewTimers && p.peers.GetWait(peer.HeardAt) > p.GetTimeout()*turnPercent/100
-		if leader == p.identity.Self || !peer.IsDown && !isSilent {
-			break
-		}
+	next := p.view
+	for next < p.view+protocol.View(p.committee.MaxFaulty()) && p.isUnreachable(p.committee.Leader(next)) {
+		next++
 	}
-	if count > 0 {
-		p.suspectView(p.view+protocol.View(count-1), reasonUnresponsive)
+	if next > p.view {
+		p.suspectView(next-1, reasonUnresponsive)
 	}
+}
+
+func (p *Pacemaker) isUnreachable(voter protocol.MemberID) bool {
+	if voter == p.identity.Self {
+		return false
+	}
+	peer := p.peers.GetPeer(voter)
+	isSilent := p.scaleDuration(p.peers.GetWait(peer.HeardAt)) > p.getLeaderTimeout()*heartbeatPercent/100
+	return peer.IsDown || isSilent && !p.tuning.FreezeViewTimers
 }

@@ -3,8 +3,6 @@ package peers
 import (
 	"cmp"
 	"time"
-
-	"mirova.example/viewsync/internal/protocol"
 )
 
 // QuorumTime is a reading of the QuorumClock. It is positive.
@@ -21,7 +19,12 @@ type QuorumClock struct {
 	now, resumedAt QuorumTime
 	// ranAt is the last tick at which the clock advanced.
 	ranAt time.Duration
+	// slowdownShift is the argument of SetSlowdown.
+	slowdownShift int
 }
+
+// SetSlowdown divides the speed of the clock by 2^shift from the next tick on.
+func (c *QuorumClock) SetSlowdown(shift int) { c.slowdownShift = shift }
 
 // Now returns the reading at the last tick.
 func (c *QuorumClock) Now() QuorumTime { return c.now + 1 }
@@ -34,7 +37,8 @@ func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
 	// A late tick means that this process was not running, and has messages to read.
 	isHeard := now-table.quorumHeardAt <= timing.StatusInterval()+timing.TickInterval()+timing.QueueingDelay() && elapsed <= timing.StatusInterval()
 	if isHeard && table.isQuorumVoting() {
-		c.now, c.ranAt = c.now+QuorumTime(float64(elapsed)*timing.GetClockSpeed()), now
+		c.now += QuorumTime(float64(elapsed)*timing.GetClockSpeed()) >> c.slowdownShift
+		c.ranAt = now
 	} else if time.Duration(float64(now-c.ranAt)*timing.GetClockSpeed()) > timing.StatusInterval() {
 		// Measured in real time, each retransmission on a long link would restart the leader's turn.
 		c.resumedAt = c.Now()
@@ -45,20 +49,4 @@ func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
 func (t *Table) isQuorumVoting() bool {
 	_, found := t.findQuorumValue(func(peer *Peer) (time.Duration, bool) { return 0, t.canVote(peer) })
 	return found || t.isRecent(t.certifiedAt)
-}
-
-// IsResponsive reports whether member can vote, and answers within the delay for which the quorum clock allows.
-func (t *Table) IsResponsive(member protocol.MemberID) bool {
-	return t.canVote(&t.peers[member]) && t.GetNeededTimeout(member) <= t.committee.BaseTimeout
-}
-
-// GetNeededTimeout returns the timeout, in the quorum clock, that a correct leader meets if it needs the votes of
-// member, or 0 if member cannot vote. A faulty member can raise it.
-func (t *Table) GetNeededTimeout(member protocol.MemberID) time.Duration {
-	peer := &t.peers[member]
-	if !t.canVote(peer) {
-		return 0
-	}
-	delay := max(peer.roundTrip.getMean(), min(peer.Status.WriteDelay, MaxWriteDelay))
-	return time.Duration(float64(delaysPerTimeout*delay) * t.timing.GetClockSpeed())
 }

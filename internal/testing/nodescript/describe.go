@@ -44,6 +44,9 @@ func (s *script) describeMessage(message protocol.Message) string {
 	case *protocol.ViewChange:
 		return fmt.Sprintf("VIEW-CHANGE view=%d highest=%s", m.Claim.View, s.describeBlock(m.Claim.Highest))
 	case *protocol.NewView:
+		if m.Signer != s.getCommittee().Leader(m.View) {
+			return fmt.Sprintf("DRAFT view=%d anchor=%s", m.View, s.describeBlock(m.Anchor.ID()))
+		}
 		return fmt.Sprintf("NEW-VIEW view=%d anchor=%s", m.View, s.describeBlock(m.Anchor.ID()))
 	case *protocol.CheckpointVote:
 		if m.IsTransient {

@@ -1,6 +1,8 @@
 package nodescript
 
 import (
+	"time"
+
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -32,11 +34,13 @@ func (s *script) newMessage(c command, sender *protocol.Identity) protocol.Messa
 	case "SUSPECT":
 		return sender.NewSuspect(c.getView())
 	case "TIMEOUT-CERTIFICATE":
-		return s.newTimeoutCertificate(c)
+		return s.newTimeoutCertificate(c.getView(), s.listSigners(c))
 	case "VIEW-CHANGE":
 		return sender.NewViewChange(c.getView(), s.newCertifiedBlock(c, c.getText("highest"), s.listSigners(c)))
 	case "NEW-VIEW":
-		return s.newNewView(c)
+		return s.newNewView(c, s.getLeader(c.getView()))
+	case "DRAFT":
+		return s.newNewView(c, sender)
 	case "CHECKPOINT-VOTE":
 		return sender.NewCheckpointVote(s.getCheckpoint(c))
 	case "TRANSIENT-VOTE":
@@ -91,16 +95,30 @@ func (s *script) newCertifiedBlock(c command, name string, signers []protocol.Me
 	return protocol.CertifiedBlock{Block: block, Certificate: s.newCertificate(protocol.PhasePrepare, block, signers)}
 }
 
-func (s *script) newTimeoutCertificate(c command) *protocol.TimeoutCertificate {
-	certificate := &protocol.TimeoutCertificate{View: c.getView()}
-	for _, signer := range s.listSigners(c) {
-		certificate.Suspects = append(certificate.Suspects, *s.getIdentity(signer).NewSuspect(c.getView()))
+func (s *script) newTimeoutCertificate(view protocol.View, signers []protocol.MemberID) *protocol.TimeoutCertificate {
+	certificate := &protocol.TimeoutCertificate{View: view}
+	for _, signer := range signers {
+		certificate.Suspects = append(certificate.Suspects, *s.getIdentity(signer).NewSuspect(view))
 	}
 	return certificate
 }
 
+// failViews ends each view up to the option through with a timeout certificate, after a quarter of its timeout.
+func (s *script) failViews(c command) {
+	for {
+		status := s.process.node.GetStatus()
+		if status.EnteredView > uint64(c.getNumber("through", 0)) {
+			return
+		}
+		s.advanceTime(time.Duration(status.TimeoutMs/4) * time.Millisecond)
+		certificate := s.newTimeoutCertificate(protocol.View(status.EnteredView), s.listQuorum())
+		s.process.deliverMessage(s.listPeers()[0], certificate)
+		s.process.runTasks()
+	}
+}
+
 // newNewView returns a NEW-VIEW whose signers all claim the option claimed, by default the anchor.
-func (s *script) newNewView(c command) *protocol.NewView {
+func (s *script) newNewView(c command, builder *protocol.Identity) *protocol.NewView {
 	anchor := s.newCertifiedBlock(c, c.getText("anchor"), s.listQuorum())
 	claimed := anchor
 	if c.HasArg("claimed") {
@@ -110,7 +128,7 @@ func (s *script) newNewView(c command) *protocol.NewView {
 	for _, signer := range s.listSigners(c) {
 		claims = append(claims, s.getIdentity(signer).NewViewChange(c.getView(), claimed).Claim)
 	}
-	return s.getLeader(c.getView()).NewNewView(c.getView(), claims, anchor)
+	return builder.NewNewView(c.getView(), claims, anchor)
 }
 
 // getCheckpoint returns the checkpoint after the block of the second operand. With root=wrong, it has another root.

@@ -65,6 +65,7 @@ var commands = map[string]func(*script, command){
 	"connect":     (*script).connectPeers,
 	"disconnect":  (*script).disconnectPeers,
 	"configure":   (*script).configurePeers,
+	"fail-views":  (*script).failViews,
 	"receive":     (*script).receiveMessages,
 }
 

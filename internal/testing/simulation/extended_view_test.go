@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // Every status arrives during this outage, so no voter is seen to recover at its end.
@@ -28,7 +27,9 @@ func TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes(t *testing.T) {
 
 func checkPaymentBound(t testing.TB, request *Submission) {
 	const bound = 4830 * time.Millisecond
-	if wait := request.SavedAt - request.SubmittedAt; wait > bound {
+	wait := request.SavedAt - request.SubmittedAt
+	t.Logf("the request waited for %v", wait)
+	if wait > bound {
 		t.Errorf("the request waited for %v, expected at most %v", wait, bound)
 	}
 }
@@ -69,7 +70,7 @@ func TestLeaderGainsNoExtensionByClaimingAStalledDisk(t *testing.T) {
 func TestPaymentBoundHoldsAfterALossOfVotesBesideAClaimOfAStalledDisk(t *testing.T) {
 	runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(1, 4), RetryTimeout: time.Hour}, func(s *Simulation) {
 		request := saveAfterLongVoteLoss(s, 4, 1, 5)
-		knownbug.ExpectFailure(t, "R12", func(t testing.TB) { checkPaymentBound(t, request) })
+		checkPaymentBound(t, request)
 	})
 }
 
@@ -80,7 +81,7 @@ func TestPaymentBoundHoldsAfterTheSecondAbsenceOfAVoter(t *testing.T) {
 		claimWriteDelay(s, accomplice, time.Second)
 		runOutage := func(timeout time.Duration) {
 			s.Isolate(absent)
-			withheld := s.Drop(MatchKinds(protocol.KindVote, protocol.KindProposal).SentBy(leader, accomplice))
+			withheld := s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate, protocol.KindProposal).SentBy(leader, accomplice))
 			s.WaitUntil("the Byzantine leader has an extended view", 10*time.Minute, func() bool {
 				status := s.GetStatus(0)
 				return status.View == status.EnteredView && status.Leader == leader && status.TimeoutMs >= float64(timeout.Milliseconds())

@@ -7,7 +7,6 @@ import (
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // stallVoter makes the syncs of voter so slow that its status says that it does not vote.
@@ -127,10 +126,30 @@ func TestViewStabilizesBesideAHiddenVoterDespiteFeignedRecoveries(t *testing.T) 
 		view := s.GetView()
 		s.RunFor(20 * time.Second)
 		requireEqual(s, "the view after the last recovery", s.GetView(), view)
-		knownbug.ExpectFailure(t, "R681", func(t testing.TB) {
-			if view > maxView {
-				t.Errorf("the first stable view is %d, expected at most %d", view, maxView)
+		t.Logf("the first stable view is %d", view)
+		if view > maxView {
+			t.Errorf("the first stable view is %d, expected at most %d", view, maxView)
+		}
+	})
+}
+
+// The Byzantine voter sends its claim only to followers, so they hold a quorum of claims before the leader does.
+func TestViewStabilizesBesideAHiddenVoterDespiteClaimsThatBypassTheLeader(t *testing.T) {
+	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(1)}, func(s *Simulation) {
+		muteWithClaim(s, protocol.Status{Voting: true})
+		repeatEvery(s, s.Committee.StatusInterval, func() {
+			view := protocol.View(s.GetStatus(3).EnteredView)
+			for _, follower := range s.ListReplicas(1, s.Committee.Leader(view)) {
+				s.Inject(1, follower, s.GetIdentity(1).NewViewChange(view, protocol.CertifiedBlock{}))
 			}
 		})
+		s.SetQueueLatency(0, environment.QueueLog, Latency{2 * time.Second, 2 * time.Second})
+		s.RunFor(6 * time.Second)
+		s.SaveRequest(3, time.Minute)
+		for range 10 {
+			s.SaveRequest(3, 30*time.Second)
+		}
+		requireEqual(s, "whether the view is at most 40", s.GetView() <= 40, true)
+		requireEqual(s, "whether a draft started a view", countMarks(s, "view_started_from_draft") > 0, true)
 	})
 }

@@ -1,31 +1,88 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// The 10 liars stay connected and vote, but join every SUSPECT and let no view commit while one correct
-// replica is down. After it returns, 21 correct replicas are connected.
+// The 10 Byzantine voters stay connected and claim to vote, but let no view commit while one correct replica is down.
+// It returns when the first of them leads view 77, which has six doublings. 21 correct replicas are then connected.
 func TestTimeoutRecoversAfterTheQuorumReturns(t *testing.T) {
 	const absent = 0
-	byzantineReplicas := listRange(5, 10)
+	byzantineReplicas := listRange(15, 10)
 	runSchedule(t, Config{Size: 31, Byzantine: listByzantine([]string{"mute-leader"}, byzantineReplicas...)}, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindVote).SentBy(byzantineReplicas...))
+		s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(byzantineReplicas...))
 		s.Kill(absent)
 		submission := s.Submit(0, 2)
-		start := s.Now()
-		for s.GetStatus(2).TimeoutMs < 4000 && s.Now()-start < 6*time.Minute || s.GetLeader() != byzantineReplicas[0] {
-			s.RunFor(100 * time.Millisecond)
-		}
-		t.Logf("outage of %v; timeout %.0f ms", s.Now()-start, s.GetStatus(2).TimeoutMs)
+		waitForExtendedView(s, 2, byzantineReplicas[0], 64*baseTimeout)
 		s.Start(absent)
 		healedAt := s.Now()
-		s.WaitUntil("the request is saved", time.Hour, submission.IsSaved)
-		if stall := s.Now() - healedAt; stall > ConvergenceTimeout {
-			t.Errorf("21 connected correct replicas committed nothing for %v, expected about 6s", stall)
+		s.WaitUntil("the request is saved", ConvergenceTimeout, submission.IsSaved)
+		t.Logf("after an outage of %v, the request waited for %v", healedAt, s.Now()-healedAt)
+	})
+}
+
+// waitForExtendedView waits until observer has entered a view of leader with at least minTimeout.
+func waitForExtendedView(s *Simulation, observer, leader protocol.MemberID, minTimeout time.Duration) {
+	s.pollUntil(10*time.Minute, s.Committee.TickInterval(), func() error {
+		status := s.GetStatus(observer)
+		if s.Committee.Leader(protocol.View(status.EnteredView)) != leader || status.TimeoutMs < float64(minTimeout.Milliseconds()) {
+			return fmt.Errorf("replica %d leads no view with a timeout of at least %v", leader, minTimeout)
 		}
+		return nil
+	})
+}
+
+// The Byzantine voters withhold their votes while a correct voter is down, until the timeout is at its maximum. The
+// restarted voter has no backoff of its own, and every quorum of correct voters needs it.
+func TestLeaderGainsNoLongTimeoutByFeigningASlowQuorum(t *testing.T) {
+	const leader, accomplice, absent = 6, 3, 5
+	for name, withheld := range map[string]Match{
+		"withheld NEW-VIEW":            MatchKinds(protocol.KindNewView, protocol.KindProposal),
+		"withheld certificates":        MatchKinds(protocol.KindCertificate),
+		"proposals to only f+1 voters": MatchKinds(protocol.KindProposal).SentTo(4, absent),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, Config{Size: 7, Byzantine: listScriptedByzantine(leader, accomplice), RetryTimeout: time.Hour}, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(leader, accomplice))
+				s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(leader))
+				s.Drop(withheld.SentBy(leader))
+				s.Kill(absent)
+				submission := s.Submit(0, 0)
+				waitForExtendedView(s, 0, leader, 128*baseTimeout)
+
+				s.Drop(MatchKinds(protocol.KindSuspect, protocol.KindViewChange).SentBy(leader, accomplice))
+				s.Start(absent)
+				healedAt := s.Now()
+				s.WaitUntil("the request is saved", 4830*time.Millisecond, submission.IsSaved)
+				t.Logf("after an outage of %v, the request waited for %v", healedAt, s.Now()-healedAt)
+			})
+		})
+	}
+}
+
+// A restarted voter refuses a block whose time is old, so the leader must not wait a whole long timeout for its vote.
+func TestCorrectLeaderOfAnExtendedViewAbandonsAStaleProposal(t *testing.T) {
+	const leader, byzantineVoter, absent = 2, 1, 0
+	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(byzantineVoter), RetryTimeout: time.Hour}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindVote).SentBy(byzantineVoter))
+		s.Drop(MatchKinds(protocol.KindVote).SentTo(byzantineVoter))
+		s.Kill(absent)
+		submission := s.Submit(0, 3)
+		waitForExtendedView(s, 3, leader, 128*baseTimeout)
+		// The voter enters the view, so its next process cannot date the time of that view's blocks.
+		lostProposals := s.Drop(MatchKinds(protocol.KindProposal).SentTo(absent))
+		s.Start(absent)
+		s.RunFor(6 * time.Second)
+		s.Kill(absent)
+		lostProposals.Remove()
+		s.Start(absent)
+		requireEqual(s, "whether the request was saved during the outage", submission.IsSaved(), false)
+		healedAt := s.Now()
+		s.WaitUntil("the request is saved", 4830*time.Millisecond, submission.IsSaved)
+		t.Logf("the request waited for %v", s.Now()-healedAt)
 	})
 }
