@@ -105,18 +105,18 @@ func LoadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) 
 	return &Directory{Path: path, Cluster: cluster, Self: self, Settings: settings, descriptor: member}, nil
 }
 
-// LoadAdminAddress returns the admin address to bind for a directory whose keys no known epoch lists.
-func LoadAdminAddress(path string) (string, error) {
+// LoadListenAddresses returns the addresses to bind for a directory whose keys no known epoch lists.
+func LoadListenAddresses(path string) (ListenAddresses, error) {
 	cluster, err := LoadDirectoryCluster(path)
 	if err != nil {
-		return "", err
+		return ListenAddresses{}, err
 	}
 	member, err := LoadDescriptor(filepath.Join(path, DescriptorFileName))
 	if err != nil {
-		return "", err
+		return ListenAddresses{}, err
 	}
 	settings, err := loadSettings(filepath.Join(path, SettingsFileName), member.Addresses, len(cluster.Replicas), cluster.GetParameters())
-	return settings.Listen.Admin, err
+	return settings.Listen, err
 }
 
 // hadKeys reports whether some known epoch gives member all of keys.

@@ -22,8 +22,11 @@ var ErrStoppedWhileWaiting = errors.New("stopped before the members approved the
 // WaitForAdmission loads the replica directory at path. While no epoch lists its keys, it serves the admin address.
 // peerAddress is bootstrap.Options.PeerAddress.
 func WaitForAdmission(ctx context.Context, path, peerAddress string, logger *slog.Logger) (*config.Directory, error) {
-	options := bootstrap.Options{ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger}
-	directory, err := WaitForKeys(ctx, path, options, func() (string, error) { return config.LoadAdminAddress(path) })
+	options := bootstrap.Options{ReadKey: (*config.Directory).ReadReplicaKey, PeerAddress: peerAddress, WaitLogger: logger, ListensForProofs: true}
+	directory, err := WaitForKeys(ctx, path, options, func() (string, error) {
+		addresses, err := config.LoadListenAddresses(path)
+		return addresses.Admin, err
+	})
 	if err == nil && peerAddress == "" && !hasListenAddresses(ctx, directory) {
 		directory, err = fetchAnnouncedAddresses(ctx, directory)
 	}

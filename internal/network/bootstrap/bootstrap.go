@@ -111,6 +111,8 @@ type Options struct {
 	PeerAddress string
 	// WaitLogger, if set, makes LoadDirectory wait until a replica answers that knows the key.
 	WaitLogger *slog.Logger
+	// ListensForProofs makes a waiting replica also take epochs from the peers that dial its peer address.
+	ListensForProofs bool
 	// OnUnknownKeys, if set, is called with the cause before each request for the missing epochs. Its error ends LoadDirectory.
 	OnUnknownKeys func(cause error) error
 }
@@ -121,40 +123,89 @@ func LoadDirectory(ctx context.Context, path string, options Options) (*config.D
 	if err != nil {
 		return nil, err
 	}
-	loadForEpochs := func(epochs *protocol.Epochs) (*config.Directory, error) {
-		directory, err := config.LoadDirectoryForCluster(path, cluster.WithEpochs(epochs))
-		if err == nil {
-			_, err = options.ReadKey(directory)
+	l := &loader{Options: options, path: path, cluster: cluster}
+	l.selectEpochs(cluster.GetEpochs())
+	if l.lacksKeys() || l.loadError == nil && options.PeerAddress != "" {
+		if err := l.fetchEpochs(ctx); err != nil {
+			return nil, err
 		}
-		return directory, err
 	}
-	directory, err := loadForEpochs(cluster.GetEpochs())
-	var fetchErr error
-	for attempt := 0; errors.Is(err, config.ErrUnknownKeys) || err == nil && attempt == 0 && options.PeerAddress != ""; attempt++ {
-		if attempt > 0 && (options.WaitLogger == nil || wait.Sleep(ctx, admissionPollInterval) != nil) {
-			break
-		}
-		if attempt == 1 {
-			options.WaitLogger.Warn("waiting until the members approve the keys of this directory", "cause", errors.Join(err, fetchErr))
-		}
-		if err != nil && options.OnUnknownKeys != nil {
-			if err := options.OnUnknownKeys(errors.Join(err, fetchErr)); err != nil {
-				return nil, err
-			}
-		}
-		var epochs *protocol.Epochs
-		epochs, fetchErr = FetchEpochs(ctx, cluster, options.PeerAddress, func(epochs *protocol.Epochs) bool {
-			_, err := loadForEpochs(epochs)
-			return !errors.Is(err, config.ErrUnknownKeys)
-		})
-		if fetchErr != nil && err != nil && options.WaitLogger != nil {
-			continue
-		}
-		if fetchErr != nil {
-			return nil, errors.Join(err, fetchErr)
-		}
-		cluster = cluster.WithEpochs(epochs)
-		directory, err = loadForEpochs(epochs)
+	if l.lacksKeys() && options.WaitLogger != nil {
+		return l.waitForKeys(ctx)
+	}
+	if l.fetchError != nil {
+		return nil, errors.Join(l.loadError, l.fetchError)
+	}
+	return l.directory, l.loadError
+}
+
+// loader is the state of one call of LoadDirectory.
+type loader struct {
+	Options
+	path string
+	// cluster has the latest known epochs, for which directory or loadError is the result.
+	cluster   *config.Cluster
+	directory *config.Directory
+	loadError error
+	// fetchError is that of the last request for later epochs.
+	fetchError error
+}
+
+func (l *loader) loadDirectory(epochs *protocol.Epochs) (*config.Directory, error) {
+	directory, err := config.LoadDirectoryForCluster(l.path, l.cluster.WithEpochs(epochs))
+	if err == nil {
+		_, err = l.ReadKey(directory)
 	}
 	return directory, err
+}
+
+func (l *loader) selectEpochs(epochs *protocol.Epochs) {
+	l.cluster = l.cluster.WithEpochs(epochs)
+	l.directory, l.loadError = l.loadDirectory(epochs)
+}
+
+func (l *loader) lacksKeys() bool { return errors.Is(l.loadError, config.ErrUnknownKeys) }
+
+// fetchEpochs asks the replicas for later epochs once. It returns only the error of Options.OnUnknownKeys.
+func (l *loader) fetchEpochs(ctx context.Context) error {
+	if l.lacksKeys() && l.OnUnknownKeys != nil {
+		if err := l.OnUnknownKeys(errors.Join(l.loadError, l.fetchError)); err != nil {
+			return err
+		}
+	}
+	epochs, err := FetchEpochs(ctx, l.cluster, l.PeerAddress, func(epochs *protocol.Epochs) bool {
+		_, err := l.loadDirectory(epochs)
+		return !errors.Is(err, config.ErrUnknownKeys)
+	})
+	l.fetchError = err
+	if err == nil {
+		l.selectEpochs(epochs)
+	}
+	return nil
+}
+
+// waitForKeys polls until an epoch lists the directory's keys, or ctx ends.
+func (l *loader) waitForKeys(ctx context.Context) (*config.Directory, error) {
+	l.WaitLogger.Warn("waiting until the members approve the keys of this directory", "cause", errors.Join(l.loadError, l.fetchError))
+	proofs := &proofListener{epochs: l.cluster.GetEpochs()}
+	if l.ListensForProofs {
+		stopListening, err := proofs.startListening(ctx, l.path, l.WaitLogger)
+		if err != nil {
+			// The member may have announced another address in an epoch that is not known yet.
+			l.WaitLogger.Warn("cannot take epoch proofs from peers that dial this replica", "cause", err)
+		} else {
+			defer stopListening()
+		}
+	}
+	for l.lacksKeys() && wait.Sleep(ctx, admissionPollInterval) == nil {
+		proofs.adoptEpochs(l.cluster.GetEpochs())
+		l.selectEpochs(proofs.getEpochs())
+		if !l.lacksKeys() {
+			break
+		}
+		if err := l.fetchEpochs(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return l.directory, l.loadError
 }
