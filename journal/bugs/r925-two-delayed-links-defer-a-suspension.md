@@ -1,4 +1,4 @@
-# R925: two delayed links defer a suspension (open)
+# R925: two delayed links defer a suspension
 
 **Found by** the independent check of [R821](r821-stale-approval-activates-a-version.md), on real processes.
 
@@ -12,3 +12,11 @@ Two cut links defer it with or without that fix.
 statuses that were buffered during a pause can raise that measurement, which risks [R870](r870-paused-voter-promotes-a-stopped-joiner.md), although its test passed. R821's fix stays, because that bug halted payments.
 
 **Test.** `TestChangeCompletesOverTwoDelayedLinks` is expected to fail, and requires the change once one link recovers.
+
+**Resolution.** No age limit can fix this, because an approval that took 2 s cannot be shown to be more recent. Approvers now relay approvals to the peers whose statuses report a slow or lost link to the signer.
+That also covers cut links. The test is an ordinary one, for both, and requires the change within 2 s.
+
+- Only an approval younger than T is relayed, and its receiver adds T to its age. The age limit is thus unchanged, and a relayed approval is never relayed again.
+- At most one relayed approval follows each of a replica's own, so false reports at most double that traffic.
+- A relay has not checked the signature, so an invalid one is dropped without a quarantine. The receiver checks it before it may replace a direct one.
+- v0.4.0 would quarantine the relay, and gets none. A voter still waits for a joiner's direct approval before it signs a promotion.

@@ -17,7 +17,7 @@ const maxEarlyApprovals = 4
 // a distant origin or a rejoiner complete a step within one epoch.
 const minEpochTimeouts = 3
 
-// maxDeferralTimeouts bounds the time for which late obligations defer such a change. A slow cluster must still be able to replace a leaked key.
+// maxDeferralTimeouts bounds the time for which late commits defer such a change. A slow cluster must still be able to replace a leaked key.
 const maxDeferralTimeouts = 30
 
 // joinerRoundTripAllowance is added to the network timeout in the age limit of an approval. That timeout follows
@@ -35,7 +35,7 @@ type approvals struct {
 	tallies   []*tally
 	early     [][]timedApproval
 	createdAt time.Duration
-	// timelyAt is when no obligation was last late.
+	// timelyAt is when no pending commit was last late.
 	timelyAt time.Duration
 	// availableAt is when this replica last met the conditions for sending approvals.
 	availableAt time.Duration
@@ -58,6 +58,8 @@ type tally struct {
 	// awaitedJoiners lists the other members whose approval must precede own.
 	awaitedJoiners   []protocol.MemberID
 	isDeferralLogged bool
+	// relayIndexes holds, by receiver, the signer at which the search for the next approval to relay starts.
+	relayIndexes []int
 }
 
 func (t *tally) removeAwaitedJoiner(member protocol.MemberID) {
@@ -95,6 +97,7 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 		t := a.findTally(digest)
 		if t == nil {
 			t = &tally{Candidate: candidate, digest: digest, collector: protocol.NewCollector[timedApproval](a.identity.Committee)}
+			t.relayIndexes = make([]int, a.identity.Committee.MemberCount())
 			t.resetAwaitedJoiners(a.identity.Self)
 		}
 		t.Candidate, tallies = candidate, append(tallies, t)
@@ -153,18 +156,22 @@ func (a *approvals) resendApprovals(peer protocol.MemberID) {
 		index := (first + offset) % len(a.tallies)
 		if own := a.tallies[index].own; own != nil {
 			a.runtime.Send(peer, own)
+			a.relayApproval(peer, a.tallies[index])
 			a.resendIndexes[peer], sentCount = index+1, sentCount+1
 		}
 	}
 }
 
 func (a *approvals) handleApproval(from protocol.MemberID, approval *protocol.ChangeApproval) {
-	if !a.identity.Committee.IsActive(from) || !a.verifier.IsSignedBySender(from, approval) {
+	// An approval has no timestamp and may have waited in a socket buffer, but each resend follows a status.
+	if !a.identity.Committee.IsActive(from) || !a.peers.IsStatusSentWithin(from, a.getMaxStatusAge()) {
 		return
 	}
-	// An approval has no timestamp and may have waited in a socket buffer, but each resend follows a status.
-	if a.peers.IsStatusSentWithin(from, a.getMaxStatusAge()) {
-		a.addApproval(timedApproval{ChangeApproval: approval, sentAfter: a.peers.GetPeer(from).Status.Echo})
+	sentAfter := a.peers.GetStatus(from).Echo
+	if approval.Signer == from {
+		a.addApproval(timedApproval{ChangeApproval: approval, sentAfter: sentAfter})
+	} else {
+		a.handleRelayedApproval(timedApproval{ChangeApproval: approval, sentAfter: sentAfter - a.getMaxRelayAge()})
 	}
 }
 

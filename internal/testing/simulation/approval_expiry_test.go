@@ -1,12 +1,12 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 func TestApprovalOfAnUnavailableVoterExpires(t *testing.T) {
@@ -64,28 +64,78 @@ func TestQuorumWithADistantVoterLeavesVersion1(t *testing.T) {
 	})
 }
 
-// Replica 4 approves nothing, but keeps every network timeout short. Each approver has a round trip of 2 s to one other.
+// approveLongerTimeout makes members approve a change of the base timeout in epoch 1.
+func approveLongerTimeout(s *Simulation, members ...protocol.MemberID) {
+	next := s.Committee.NewSuccessor()
+	next.BaseTimeout *= 2
+	s.requestedChanges[next.Digest()] = true
+	for _, member := range members {
+		requireEqual(s, "the error of ApproveChange", s.GetNode(member).ApproveChange(next), nil)
+	}
+}
+
+// Replica 4 approves nothing, but keeps every network timeout short. Each approver has a slow link to one other.
 func TestChangeCompletesOverTwoDelayedLinks(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, time.Hour} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScript(t, Config{Size: 5}, func(s *Simulation) {
+				for _, pair := range []replicas{{0, 1}, {2, 3}} {
+					s.Delay(Match{From: pair, To: pair}, delay)
+				}
+				s.RunFor(5 * time.Second)
+				approveLongerTimeout(s, 0, 1, 2, 3)
+				s.RunFor(2 * time.Second)
+				requireEqual(s, "the epoch", s.Committee.Epoch, 1)
+			})
+		})
+	}
+}
+
+// Every replica reports a lost link to the stopped one, so relays could renew its approval for each other.
+func TestRelaysDoNotRenewTheApprovalOfAStoppedVoter(t *testing.T) {
 	runScript(t, Config{Size: 5}, func(s *Simulation) {
-		var delays []*Filter
-		for _, pair := range []replicas{{0, 1}, {2, 3}} {
-			delays = append(delays, s.Delay(Match{From: pair, To: pair}, time.Second))
-		}
-		s.RunFor(5 * time.Second)
-		next := s.Committee.NewSuccessor()
-		next.BaseTimeout *= 2
-		s.requestedChanges[next.Digest()] = true
-		for member := range 4 {
-			requireEqual(s, "the error of ApproveChange", s.processes[member].getListener().node.ApproveChange(next), nil)
-		}
-		s.RunFor(15 * time.Second)
-		knownbug.ExpectFailure(t, "R925", func(t testing.TB) {
-			if s.Committee.Epoch != next.Epoch {
-				t.Errorf("the epoch with two delayed links is %d, expected %d", s.Committee.Epoch, next.Epoch)
+		cutBothWays(s, replicas{2}, replicas{3})
+		s.RunFor(2 * time.Second)
+		approveLongerTimeout(s, 0, 2, 3)
+		s.RunFor(time.Second)
+		requireEqual(s, "whether an approval was relayed", countMarks(s, "approval_relayed") > 0, true)
+		s.Kill(3)
+		s.RunFor(1700 * time.Millisecond)
+		approveLongerTimeout(s, 1)
+		s.RunFor(2 * time.Second)
+		requireEqual(s, "the epoch with three available approvers", s.Committee.Epoch, 0)
+
+		approveLongerTimeout(s, 4)
+		s.RunFor(time.Second)
+		requireEqual(s, "the epoch with four available approvers", s.Committee.Epoch, 1)
+	})
+}
+
+// The simulator fails a run in which a correct replica quarantines a correct peer.
+func TestForgedApprovalsHarmNeitherTheirRelayNorTheirAllegedSigner(t *testing.T) {
+	const forger = 4
+	runScript(t, Config{Size: 5, Byzantine: listScriptedByzantine(forger)}, func(s *Simulation) {
+		cutBothWays(s, replicas{2}, replicas{forger})
+		s.RunFor(2 * time.Second)
+		sent := s.Record(MatchKinds(protocol.KindChangeApproval).SentBy(0))
+		approveLongerTimeout(s, 0, 2)
+		genuine := waitForMessage[*protocol.ChangeApproval](s, time.Second, sent)
+		repeatEvery(s, s.Committee.TickInterval(), func() {
+			for _, signer := range (replicas{3, forger}) {
+				forged := *genuine
+				forged.Signer = signer
+				s.Inject(forger, 0, &forged)
 			}
 		})
-		delays[0].Remove()
-		s.RunFor(5 * time.Second)
-		requireEqual(s, "the epoch with one delayed link", s.Committee.Epoch, next.Epoch)
+		s.RunFor(time.Second)
+		isOfForger := func(envelope Envelope) bool { return envelope.Message.(*protocol.ChangeApproval).Signer == forger }
+		requireEqual(s, "whether replica 0 relayed the forgery", slices.ContainsFunc(sent.Matched, isOfForger), true)
+		approveLongerTimeout(s, 1)
+		s.RunFor(time.Second)
+		requireEqual(s, "the epoch with three approvers", s.Committee.Epoch, 0)
+
+		approveLongerTimeout(s, 3)
+		s.RunFor(time.Second)
+		requireEqual(s, "the epoch with four approvers", s.Committee.Epoch, 1)
 	})
 }
