@@ -25,10 +25,12 @@ func (p Protocol) applyDefaults(replicaCount int) Protocol {
 	}
 }
 
-// GetParameters returns the shared parameters of the first epoch. A format 1 file has the default timing.
+// GetParameters returns the shared parameters of the first epoch. A format 1 file has no timing, and keeps the
+// defaults with which every release has read it.
 func (c *Cluster) GetParameters() protocol.Parameters {
 	timing := c.Protocol
 	if c.FormatVersion == 1 {
+		timing.StatusInterval.Duration = max(100*time.Millisecond, time.Duration(len(c.Replicas))*2*time.Millisecond)
 		timing = timing.applyDefaults(len(c.Replicas))
 	}
 	return protocol.Parameters{

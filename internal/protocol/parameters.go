@@ -28,9 +28,11 @@ const (
 	maxLaneWeight     = 64 << 20
 )
 
-// NewDefaultParameters returns the defaults for voterCount voters.
+// NewDefaultParameters returns the defaults for voterCount voters. The timers are the same up to 100 voters, because
+// each of f consecutive faulty leaders costs a timeout. Beyond that, the statuses of all peers and the copies of one
+// NEW-VIEW need more time. See journal/view-timeout-backoff.md.
 func NewDefaultParameters(voterCount int) Parameters {
-	statusInterval := max(100*time.Millisecond, time.Duration(voterCount)*2*time.Millisecond)
+	statusInterval := 100*time.Millisecond + time.Duration(max(voterCount-100, 0))*2*time.Millisecond
 	return Parameters{
 		CheckpointBytes: 32 << 20, CheckpointBlocks: 4096,
 		BaseTimeout: 5 * statusInterval, StatusInterval: statusInterval,

@@ -25,10 +25,14 @@ func TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes(t *testing.T) {
 	})
 }
 
-func checkPaymentBound(t testing.TB, request *Submission) {
-	const bound = 4830 * time.Millisecond
+// paymentBound is the longest wait of an admitted payment in docs/timing.md.
+const paymentBound = 4830 * time.Millisecond
+
+func checkPaymentBound(t testing.TB, request *Submission) { checkWait(t, request, paymentBound) }
+
+func checkWait(t testing.TB, request *Submission, bound time.Duration) {
 	wait := request.SavedAt - request.SubmittedAt
-	t.Logf("the request waited for %v", wait)
+	t.Logf("the request waited for %v of at most %v", wait, bound)
 	if wait > bound {
 		t.Errorf("the request waited for %v, expected at most %v", wait, bound)
 	}

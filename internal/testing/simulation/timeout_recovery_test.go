@@ -57,7 +57,7 @@ func TestLeaderGainsNoLongTimeoutByFeigningASlowQuorum(t *testing.T) {
 				s.Drop(MatchKinds(protocol.KindSuspect, protocol.KindViewChange).SentBy(leader, accomplice))
 				s.Start(absent)
 				healedAt := s.Now()
-				s.WaitUntil("the request is saved", 4830*time.Millisecond, submission.IsSaved)
+				s.WaitUntil("the request is saved", paymentBound, submission.IsSaved)
 				t.Logf("after an outage of %v, the request waited for %v", healedAt, s.Now()-healedAt)
 			})
 		})
@@ -82,7 +82,7 @@ func TestCorrectLeaderOfAnExtendedViewAbandonsAStaleProposal(t *testing.T) {
 		s.Start(absent)
 		requireEqual(s, "whether the request was saved during the outage", submission.IsSaved(), false)
 		healedAt := s.Now()
-		s.WaitUntil("the request is saved", 4830*time.Millisecond, submission.IsSaved)
+		s.WaitUntil("the request is saved", paymentBound, submission.IsSaved)
 		t.Logf("the request waited for %v", s.Now()-healedAt)
 	})
 }
