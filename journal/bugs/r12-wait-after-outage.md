@@ -30,7 +30,7 @@ If only votes are lost, no voter is seen to recover, and a faulty leader keeps i
 
 **Cost.** One slow commit ends a view with three doublings after 2.85 s in place of 6. The limit for sustained lateness is unchanged.
 
-## Still open
+## What was open in v0.4.0
 
 With f above 1, an accomplice can claim the stalled disk. After three minutes of lost votes at seven replicas, a payment waits 38.9 s, where it had waited 96.1.
 `TestPaymentBoundHoldsAfterALossOfVotesBesideAClaimOfAStalledDisk` is an expected failure, with a shorter outage. Without such a claim, the view adds 2.1 s to f faulty leaders in a row.
@@ -51,3 +51,8 @@ The two cases from review are now reproduced, as [R271](r271-saturated-disks.md)
 The second absence of one voter brought the fault back; see [R81](r81-second-absence.md), which also describes what remains open.
 
 A second check ran the shorter deadline beside a hidden slow voter in the simulator. It worsened [R310](r310-decaying-write-delay.md), which is fixed. The case of R3 passes on real processes.
+
+## Resolution
+
+Claims no longer lengthen a view, and the suspension is gone; see [the new backoff](../view-timeout-backoff.md). The test with an accomplice is an ordinary one, with a wait of 3.0 s.
+What remains is a [stated bound](../inherent-timing-bounds.md#after-failed-views).

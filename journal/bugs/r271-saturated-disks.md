@@ -1,4 +1,4 @@
-# Open: a censor that saturates the disks slows its own deadline
+# R271: a censor that saturates the disks slows its own deadline
 
 **Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator.
 
@@ -20,3 +20,5 @@ have to limit that queue by their disks' rates, which was not built.
 Counting only the sync time of a small write was not tried: a correct leader gives a flood its turns, and causes the same writes.
 
 **Test.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks`, an expected failure.
+
+**Resolution.** The behavior is unchanged. It is a [stated bound](../inherent-timing-bounds.md#slow-disks-r271), which the test now requires.

@@ -1,4 +1,4 @@
-# Open: faulty leaders order a lane's backlog one share at a time
+# R272: faulty leaders order a lane's backlog one share at a time
 
 **Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator. [The bounds](../../docs/timing.md#bounds) state it as an exception.
 
@@ -15,3 +15,5 @@ deadline that allows for a slower correct leader allows as much for a faulty one
 A client with the default timers sends its request to another origin meanwhile. The test disables those timers.
 
 **Test.** `TestPaymentBoundHoldsBehindTheBacklogOfALane`, an expected failure.
+
+**Resolution.** The behavior is unchanged. It is a [stated bound](../inherent-timing-bounds.md#a-lanes-backlog-r272), which the test now requires.

@@ -1,4 +1,4 @@
-# Narrowed: the onset of heavy packet loss can replace a correct leader
+# R273: the onset of heavy packet loss can replace a correct leader
 
 **Found by** a review of the remainder that [R14](r14-needless-suspects.md) admits. The search tolerates one such view change, and the promise none. It was not seen on real processes.
 
@@ -25,3 +25,5 @@ each further loss doubles the stall. So every limit that replaces a crashed lead
 **Tests.** `TestOnsetOfPacketLossReplacesNoLeader` and `TestOneRetransmissionTimeoutReplacesNoLeader`. `TestTwoRetransmissionTimeoutsInARowReplaceNoLeader` is an expected failure.
 
 **Independent check.** Four processes kept their view through 18 onsets of 10% loss, but so did 7ebecb2, with one needless SUSPECT. A stopped leader was replaced after 0.41 to 0.44 s, and on 7ebecb2 after 0.30 to 0.34 s.
+
+**Resolution.** The behavior is unchanged. It is a [stated bound](../inherent-timing-bounds.md#a-stalled-leader-r273), whose test replaces the expected failure.

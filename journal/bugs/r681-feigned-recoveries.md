@@ -1,4 +1,4 @@
-# Open: feigned recoveries delay a stable view beside a hidden voter
+# R681: feigned recoveries delay a stable view beside a hidden voter
 
 **Found by** an independent comparison of the [bounds](../../docs/timing.md#bounds) with those of 7ebecb2. It was shown in the simulator only.
 
@@ -11,3 +11,5 @@ With that claim from the start, it was 25.
 It was not kept, and not tested further, because it widens R12: after any absence of a needed voter, a faulty leader could keep an extended view. By calculation that adds 2.1 s to a payment's bound.
 
 **Test.** `TestViewStabilizesBesideAHiddenVoterDespiteFeignedRecoveries`, an expected failure.
+
+**Resolution.** [The new backoff](../view-timeout-backoff.md) reads no claim of a recovery. The first stable view is 20, and the test is an ordinary one.

@@ -33,7 +33,7 @@ func TestPaymentBoundHoldsBehindTenConsecutiveCensors(t *testing.T) {
 	t.Logf("the request waited for %v", measureWaitBehindCensors(t, 31, paymentBound))
 }
 
-// The case of 100 voters takes about a minute, so it is not a test.
+// The case of 100 voters takes half a minute, so it is not a test.
 func BenchmarkWaitBehindConsecutiveCensors(b *testing.B) {
 	for size, bound := range map[int]time.Duration{64: 8 * time.Second, 100: 12 * time.Second} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {

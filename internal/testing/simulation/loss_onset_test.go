@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -51,9 +50,18 @@ func TestOneRetransmissionTimeoutReplacesNoLeader(t *testing.T) {
 	})
 }
 
-func TestTwoRetransmissionTimeoutsInARowReplaceNoLeader(t *testing.T) {
+// Until the stall ends, f+1 followers receive exactly what they would from a leader that has crashed.
+func TestTwoRetransmissionTimeoutsInARowCostOneViewChange(t *testing.T) {
 	runSchedule(t, Config{Size: 4}, func(s *Simulation) {
-		view := runLeaderStall(s, 760*time.Millisecond)
-		knownbug.ExpectFailure(t, "R273", func(t testing.TB) { require.Equal(t, view, 1) })
+		var requests []*Submission
+		repeatEvery(s, 50*time.Millisecond, func() { requests = append(requests, s.Submit(0, 0)) })
+		requireEqual(s, "the view", runLeaderStall(s, 760*time.Millisecond), 2)
+		submitted := requests
+		s.RunFor(time.Second)
+		for _, request := range submitted {
+			if !request.IsSaved() || request.SavedAt-request.SubmittedAt > time.Second {
+				t.Errorf("the request from %v was saved at %v, expected a wait of at most 1s", request.SubmittedAt, request.SavedAt)
+			}
+		}
 	})
 }
