@@ -190,3 +190,18 @@ func (f *faultInjector) runSchedule() error {
 	}
 	return f.injectFaults(stageDuration)
 }
+
+// alternateSettlementAgent votes members 0 and 1 the settlement agent in turn, until the fault phase ends.
+func (e *environment) alternateSettlementAgent() {
+	const quorum = 3
+	for agent := 0; e.faultPhase.Err() == nil; agent = 1 - agent {
+		for member := range quorum {
+			directory := config.GetReplicaPath(e.deployment.cluster.Directory, member)
+			_, err := runProgram(e.faultPhase, e.options.Binary, "members", "propose", "--dir", directory, "motion", "settlement-agent", fmt.Sprint(agent))
+			if err != nil && e.faultPhase.Err() == nil {
+				e.recorder.addFault(fmt.Sprint("a vote failed: ", err))
+			}
+		}
+		sleepFor(e.faultPhase, dayLength/2)
+	}
+}

@@ -19,6 +19,9 @@ const (
 	reasonExpiredDate = "expired_date"
 	reasonFutureDate  = "future_date"
 
+	purposeFunding = "funding"
+	purposeReturn  = "return"
+
 	codeNotFound     = "not_found"
 	codeUnknownRoute = "unknown_route"
 )
@@ -72,11 +75,13 @@ var routes = map[string]func(*observations, *Exchange, *url.URL, *responseBody) 
 	"POST /v1/payments":                (*observations).addPayment,
 	"POST /v1/payments/*/cancellation": (*observations).addPayment,
 	"POST /v1/cancellations":           (*observations).addPayment,
+	"POST /v1/liquidity":               (*observations).addPayment,
 	"POST /v1/payment-batches":         (*observations).addBatch,
 	"GET /v1/payments":                 (*observations).addLookup,
 	"GET /v1/payments/*":               (*observations).addLookup,
 	"PUT /v1/accounts/*/status":        (*observations).addStatusChange,
 	"GET /v1/accounts/*":               (*observations).addStatusRead,
+	"GET /v1/business-day":             ignoreExchange,
 }
 
 func (o *observations) addExchange(exchange *Exchange) error {
@@ -101,6 +106,8 @@ func (o *observations) addExchange(exchange *Exchange) error {
 	}
 	return fmt.Errorf("no route matches %s %s", exchange.Method, target.Path)
 }
+
+func ignoreExchange(*observations, *Exchange, *url.URL, *responseBody) error { return nil }
 
 func (o *observations) addPayment(exchange *Exchange, target *url.URL, response *responseBody) error {
 	added := &attempt{Exchange: exchange, isCancellation: strings.Contains(target.Path, "/cancellation")}

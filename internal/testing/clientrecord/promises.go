@@ -92,7 +92,7 @@ func (c *checker) checkRequested() {
 
 // matchesRequest ignores the accounts of a return, which the gateway takes from the original.
 func matchesRequest(executed, requested Payment) bool {
-	if requested.Purpose == "return" {
+	if requested.Purpose == purposeReturn {
 		requested.Debtor = executed.Debtor
 		requested.Creditor = executed.Creditor
 	}
@@ -163,7 +163,8 @@ func (c *checker) checkRefusalReasons() {
 			}
 			c.checkCase(day > c.getEarliestDay(firstSendTime), "the date of %s had opened: %v", current.payment.ID, current)
 		case reasonExpiredDate:
-			mayHaveExpired := current.payment.Purpose == "return" || day != 0 && day+c.WindowDays < c.getLatestDay(current.ResponseTime)
+			// Returns and fundings get this reason for other causes too.
+			mayHaveExpired := current.payment.Purpose != "" || day != 0 && day+c.WindowDays < c.getLatestDay(current.ResponseTime)
 			c.checkCase(mayHaveExpired, "the date of %s had not expired: %v", current.payment.ID, current)
 		case reasonDuplicateID:
 			c.checkCase(c.hasConflict(current), "no other payment has an identifier of %s: %v", current.payment.ID, current)
@@ -334,7 +335,9 @@ func (c *checker) checkBalances() {
 		if err != nil {
 			c.checkCase(false, "%+v: %v", entry, err)
 		}
-		expected[entry.Debtor] -= amount
+		if entry.Purpose != purposeFunding {
+			expected[entry.Debtor] -= amount
+		}
 		expected[entry.Creditor] += amount
 	}
 	c.checkCase(maps.Equal(c.ClosingBalances, expected), "the balances are %v, expected %v", c.ClosingBalances, expected)

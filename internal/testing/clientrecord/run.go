@@ -106,6 +106,10 @@ func (e *environment) runClients(ctx context.Context) error {
 			return c.run(ctx)
 		})
 	}
+	clients.Go(func() error {
+		e.alternateSettlementAgent()
+		return nil
+	})
 	err := injector.runSchedule()
 	endFaultPhase()
 	return errors.Join(err, clients.Wait())

@@ -13,13 +13,18 @@ var httpWorkloads = []workload{
 	(*client).payOrCancel,
 	(*client).reuseIdentifier,
 	(*client).returnBeforeOriginal,
+	(*client).fundAccount,
 	(*client).payBatch,
 	(*client).changeAccountStatus,
 }
 
 func (c *client) sendPayment(ctx context.Context, row Payment, maxAttemptCount int) *apiResponse {
 	c.beginOperation()
-	return c.sendRequest(ctx, newRequest(http.MethodPost, "/v1/payments", row), maxAttemptCount)
+	path := "/v1/payments"
+	if row.Purpose == purposeFunding {
+		path = "/v1/liquidity"
+	}
+	return c.sendRequest(ctx, newRequest(http.MethodPost, path, row), maxAttemptCount)
 }
 
 func (c *client) postPayment(ctx context.Context, row Payment) Outcome {
@@ -119,7 +124,7 @@ func (c *client) sendRefusedPayment(ctx context.Context, row Payment) {
 
 func (c *client) newReturn(original Payment) Payment {
 	name := c.newName()
-	return Payment{ID: name, Reference: name, Amount: original.Amount, Purpose: "return", ReturnReason: "AC04", Original: Original{ID: original.ID}}
+	return Payment{ID: name, Reference: name, Amount: original.Amount, Purpose: purposeReturn, ReturnReason: "AC04", Original: Original{ID: original.ID}}
 }
 
 // returnBeforeOriginal sends a return that is refused as unknown_original, and then pays the original.
@@ -132,6 +137,14 @@ func (c *client) returnBeforeOriginal(ctx context.Context) {
 		c.sendPayment(ctx, reversal, 1)
 		c.cancelPayment(ctx, reversal)
 	}
+}
+
+// fundAccount sends a funding, which is refused as not_authorized while another member is the settlement agent.
+func (c *client) fundAccount(ctx context.Context) {
+	funding := c.newPayment(drawElement(c.random, []string{"", c.getDate(0)}))
+	funding.Purpose = purposeFunding
+	funding.Debtor = ""
+	c.sendRefusedPayment(ctx, funding)
 }
 
 // payBatch sends rows whose refusals can cease to hold between its attempts, and looks rows up meanwhile.
