@@ -108,11 +108,18 @@ type claim struct {
 
 func (c *checker) listClaims() []claim {
 	var claims []claim
+	addResponse := func(entry Entry, exchange *Exchange) {
+		// To a released gateway, a cancellation is a payment with an invalid amount. No client sends such an amount.
+		if entry.Reason == "invalid_amount" && exchange.DeliveryTime < c.UpgradeTime {
+			entry.Reason = reasonCancelled
+		}
+		claims = append(claims, claim{entry, exchange})
+	}
 	for _, current := range c.attempts {
-		claims = append(claims, claim{Entry{current.payment, current.outcome}, current.Exchange})
+		addResponse(Entry{current.payment, current.outcome}, current.Exchange)
 	}
 	for _, current := range c.lookups {
-		claims = append(claims, claim{current.found, current.Exchange})
+		addResponse(current.found, current.Exchange)
 	}
 	for _, report := range c.Reports {
 		claims = append(claims, claim{Entry{report.Payment, report.Outcome}, report})
