@@ -114,8 +114,11 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	l.advanceDay(call)
 	switch {
 	case !isValid || instruction.Kind == payment.KindTransfer && instruction.Version == 1:
-	case instruction.Kind == payment.KindTransfer:
+	case instruction.Version == 5 && call.committee.Version < protocol.Version5:
+	case instruction.Kind == payment.KindTransfer || instruction.Kind == payment.KindRefusal:
 		result = l.executeTransfer(call, data)
+	case instruction.Kind == payment.KindFindLiquidity:
+		result = l.findLiquidity(call)
 	case instruction.Kind == payment.KindQueryDay:
 	case instruction.Version == 4 && (call.committee.Version < protocol.Version4 || instruction.Sequence >= call.sequence):
 	case instruction.Kind == payment.KindReadVersion:

@@ -17,7 +17,10 @@ type settledLiquidity struct {
 }
 
 func (l *sequentialLedger) applyAndRecordLiquidity(call *ledgerCall) payment.Result {
-	result := l.applyLiquidity(call)
+	result := payment.Result{Reason: payment.ReasonCancelled}
+	if !l.instruction.IsCancellation {
+		result = l.applyLiquidity(call)
+	}
 	if result.Reason == payment.ReasonNone || call.committee.Version >= protocol.Version4 && l.getPayer(call.getMember()).isPayingSession(call) {
 		execution := payment.Execution{Sequence: call.sequence, Index: uint32(call.index), Time: call.time.ToTime().UnixNano()}
 		l.liquidityByAgent[l.agent] = append(l.liquidityByAgent[l.agent], settledLiquidity{l.instruction.CopyTransfer(), l.today, result, execution})
@@ -28,14 +31,20 @@ func (l *sequentialLedger) applyAndRecordLiquidity(call *ledgerCall) payment.Res
 
 // findLiquidityDuplicate compares the identifiers with those of all other agents. From version 4 it also refuses every
 // other transfer of a member that is not the agent.
-func (l *sequentialLedger) findLiquidityDuplicate(call *ledgerCall) (refusal payment.Result, isDuplicate bool) {
-	transfer, isAgent, hasVersion4 := l.instruction.CopyTransfer(), call.getMember() == l.agent, call.committee.Version >= protocol.Version4
+func (l *sequentialLedger) findLiquidityDuplicate(call *ledgerCall, isAgent bool) (refusal payment.Result, isDuplicate bool) {
+	transfer := l.instruction.CopyTransfer()
+	hasVersion4 := call.committee.Version >= protocol.Version4
 	for agent, transfers := range l.liquidityByAgent {
 		if agent == call.getMember() || !isAgent && !hasVersion4 {
 			continue
 		}
-		for _, earlier := range transfers {
+		for index, earlier := range transfers {
+			// Only a signer without a gateway reuses an ID that is still held. The ledger keeps its latest transfer.
+			isReplaced := earlier.transfer.UETR == "" && slices.ContainsFunc(transfers[index+1:], func(later settledLiquidity) bool {
+				return later.transfer.ID == earlier.transfer.ID
+			})
 			switch {
+			case isReplaced:
 			case earlier.transfer.Date != 0 && earlier.day < l.cutoff:
 			case earlier.transfer == transfer:
 				if hasVersion4 {
@@ -59,6 +68,16 @@ func (l *sequentialLedger) findLiquidityDuplicate(call *ledgerCall) (refusal pay
 		}
 	}
 	return payment.Result{Reason: payment.ReasonDuplicateID}, isDuplicate
+}
+
+// findLiquidity returns what a member that is not the agent would get for a resend, or the zero result if no other
+// agent holds an identifier of the transfer.
+func (l *sequentialLedger) findLiquidity(call *ledgerCall) payment.Result {
+	result, _ := l.findLiquidityDuplicate(call, false)
+	if result.Reason == payment.ReasonNotAuthorized {
+		return payment.Result{}
+	}
+	return result
 }
 
 // findRejectionPartitions sets rejectionPartitions before the first call of version 4.

@@ -55,28 +55,36 @@ func (l *sequentialLedger) mayPay(call *ledgerCall) bool {
 	return l.getPayer(call.getMember()).isPayingSession(call) || l.rules.IsTrial && call.session > l.getKey(call.key).highestClaimant
 }
 
+// executeTransfer executes a transfer, a cancellation or a refusal record.
 func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) payment.Result {
 	payer, date := l.getPayer(call.getMember()), l.instruction.Date
 	isUnfenced := !payer.isPayingSession(call)
+	isOnlyRecord := l.instruction.IsCancellation || l.instruction.Kind == payment.KindRefusal
 	switch {
-	case !l.mayPay(call):
+	case !l.mayPay(call) || isUnfenced && isOnlyRecord:
 		return payment.Result{Reason: payment.ReasonNotPayingSession}
 	case date > l.today:
 		return payment.Result{Reason: payment.ReasonFutureDate, IsUnfenced: isUnfenced}
 	case date > 0 && date < l.cutoff || l.hasExpiredOriginal(call):
 		return payment.Result{Reason: payment.ReasonExpiredDate, IsUnfenced: isUnfenced}
-	case l.instruction.Purpose == payment.PurposeReturn && l.instruction.Amount > l.instruction.OriginalAmount:
+	case !isOnlyRecord && l.instruction.Purpose == payment.PurposeReturn && l.instruction.Amount > l.instruction.OriginalAmount:
 		return payment.Result{Reason: payment.ReasonReturnExceedsOriginal, IsUnfenced: isUnfenced}
 	}
 	l.redirectReturn(call)
-	apply := l.applyToAccounts
-	if l.instruction.Account == nil || l.instruction.Creditor == nil {
-		if refusal, isDuplicate := l.findLiquidityDuplicate(call); isDuplicate {
+	var result payment.Result
+	switch {
+	case l.instruction.Kind == payment.KindRefusal:
+	case l.instruction.Account == nil || l.instruction.Creditor == nil:
+		refusal, isDuplicate := l.findLiquidityDuplicate(call, call.getMember() == l.agent)
+		if isDuplicate {
 			return refusal
 		}
-		apply = l.applyAndRecordLiquidity
+		result = l.applyAndRecordLiquidity(call)
+	case l.instruction.IsCancellation:
+		result.Reason = payment.ReasonCancelled
+	default:
+		result = l.applyToAccounts(call)
 	}
-	result := apply(call)
 	if result.IsUnfenced = isUnfenced; isUnfenced {
 		return result
 	}
