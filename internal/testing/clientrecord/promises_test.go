@@ -1,0 +1,57 @@
+package clientrecord
+
+import (
+	"os/exec"
+	"slices"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	for name, builds := range map[string]Builds{
+		"current":          {},
+		"released-gateway": {ReleasedReplicaCount: 1, ReleasedGatewayCount: 1},
+		"released-replica": {ReleasedReplicaCount: 1},
+		"upgrade":          {ReleasedReplicaCount: 1, ReleasedGatewayCount: 2, Upgrades: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := Options{Builds: builds, Clients: append(listHTTPClients(), NewSubmitClient("submit", getBinary(t)))}
+			if builds != (Builds{}) {
+				options.ReleaseBinary = getReleaseBinary(t)
+				releasedClient := NewSubmitClient("released", options.ReleaseBinary)
+				options.Clients = append(options.Clients, releasedClient, releasedClient, releasedClient)
+			}
+			runSeeds(t, options, func(t *testing.T, record *Record) {
+				result := checkPromises(t, record)
+				for _, promise := range promises {
+					if result.CaseCounts[promise.name] == 0 {
+						t.Errorf("the run has no case of the promise %s", promise.name)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestPythonExampleUnderFaults(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	options := Options{Clients: slices.Repeat([]ClientKind{NewPythonClient("../../../examples/python/pay.py")}, *clientsFlag)}
+	runSeeds(t, options, func(t *testing.T, record *Record) {
+		checkPromises(t, record)
+		reasonCounts := map[string]int{}
+		for _, report := range record.Reports {
+			reasonCounts[report.Outcome.Reason]++
+			if !report.Outcome.hasPosition() {
+				t.Errorf("the example printed %+v, expected an ordered outcome", report)
+			}
+		}
+		t.Logf("outcomes by reason: %v", reasonCounts)
+		require.Equal(t, reasonCounts[reasonCancelled] > 0, true)
+		for _, exchange := range record.Exchanges {
+			require.Equal(t, len(exchange.RequestHeader), 0)
+		}
+	})
+}
