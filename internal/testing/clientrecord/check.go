@@ -14,6 +14,8 @@ type Result struct {
 	CaseCounts map[string]int
 	// Violations has, for the name of each broken promise, a description of each case that broke it.
 	Violations map[string][]string
+	// KnownIssueCounts has, for an ID in docs/known-issues.md, the number of cases that showed it. They are not in Violations.
+	KnownIssueCounts map[string]int
 }
 
 // checker holds a record and its indexes.
@@ -36,7 +38,8 @@ type checker struct {
 
 // Check compares record with every promise.
 func Check(record *Record) Result {
-	c := &checker{Record: record, promise: PromiseValidResponses, result: Result{CaseCounts: map[string]int{}, Violations: map[string][]string{}}}
+	c := &checker{Record: record, promise: PromiseValidResponses}
+	c.result = Result{CaseCounts: map[string]int{}, Violations: map[string][]string{}, KnownIssueCounts: map[string]int{}}
 	for _, exchange := range record.Exchanges {
 		err := c.addExchange(exchange)
 		c.checkCase(err == nil, "%v: %v", err, exchange)

@@ -53,6 +53,7 @@ type apiResponse struct {
 	header http.Header
 	body   struct {
 		Outcome
+		Outcomes       []Outcome
 		Code           string
 		StatusSequence uint64 `json:"status_sequence"`
 	}

@@ -284,11 +284,23 @@ func (c *checker) checkBatchOrder() {
 		if entry == nil || isShared || current.RequestHeader.Get(batchSequenceHeader) == "" {
 			continue
 		}
-		if previous != nil {
+		switch {
+		case previous == nil:
+		case entry.isBefore(previous.Position) && c.isDuplicateDuringUpgrade(previous):
+			c.result.KnownIssueCounts["W61"]++
+		default:
 			c.checkCase(previous.isBefore(entry.Position), "%+v executed after the later row %+v: %v", previous, entry, c.attemptsByContent[key])
 		}
 		previous = entry
 	}
+}
+
+// isDuplicateDuringUpgrade reports whether entry can have been refused as duplicate_id while a released gateway was
+// running. Neither release repeats such a refusal of the other in the retry of a batch.
+func (c *checker) isDuplicateDuringUpgrade(entry *Entry) bool {
+	return slices.ContainsFunc(c.attemptsByContent[entry.getContentKey()], func(current *attempt) bool {
+		return current.DeliveryTime < c.UpgradeTime && c.hasConflict(current)
+	})
 }
 
 func (c *checker) checkStatusOrder() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -24,6 +25,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			}
 			runSeeds(t, options, func(t *testing.T, record *Record) {
 				result := checkPromises(t, record)
+				if !builds.Upgrades {
+					require.Equal(t, record.ProtocolVersion < int(protocol.MaxVersion), builds.ReleasedReplicaCount > 0)
+				}
 				for _, promise := range promises {
 					if result.CaseCounts[promise.name] == 0 {
 						t.Errorf("the run has no case of the promise %s", promise.name)

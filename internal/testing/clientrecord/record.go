@@ -15,6 +15,8 @@ import (
 // Record is all that Check knows about a run. Its times are durations since the start of the run, on one monotonic clock.
 type Record struct {
 	WindowDays int
+	// ProtocolVersion is that of the cluster at the end of the run.
+	ProtocolVersion int
 	// UpgradeTime is the time from which no gateway of the last release was running.
 	UpgradeTime time.Duration
 	Exchanges   []*Exchange

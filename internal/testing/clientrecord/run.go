@@ -55,6 +55,7 @@ type environment struct {
 	options    Options
 	deployment deployment
 	recorder   recorder
+	seeds      *rand.Rand
 	// faultPhase ends when faults stop. The proxies then deliver all that they hold.
 	faultPhase context.Context
 	// firstDay is the business day at the start of the run.
@@ -67,40 +68,62 @@ type environment struct {
 // Run starts a deployment, and records its clients under faults. It returns an error if a process fails, or if a
 // client cannot pay at each gateway once the faults have stopped. The record is then incomplete, but never nil.
 func Run(ctx context.Context, options Options) (*Record, error) {
-	e := &environment{options: options}
+	e := newEnvironment(options)
+	err := e.runPhases(ctx)
+	return &e.recorder.record, errors.Join(err, e.deployment.Close())
+}
+
+func newEnvironment(options Options) *environment {
+	e := &environment{options: options, seeds: rand.New(rand.NewPCG(options.Seed, 0))}
 	e.recorder.startTime = time.Now()
 	e.recorder.record.WindowDays = windowDays
 	if options.Builds.ReleasedGatewayCount > 0 {
 		e.recorder.record.UpgradeTime = math.MaxInt64
 	}
-	err := e.runPhases(ctx)
-	return &e.recorder.record, errors.Join(err, e.deployment.Close())
+	return e
 }
 
-func (e *environment) runPhases(ctx context.Context) error {
+// newRandom returns a generator that Options.Seed and the number of earlier calls determine. It is not safe for concurrent use.
+func (e *environment) newRandom() *rand.Rand { return rand.New(rand.NewPCG(e.seeds.Uint64(), 0)) }
+
+// startDeployment returns once a gateway responds.
+func (e *environment) startDeployment(ctx context.Context) error {
 	if err := e.deployment.start(ctx, &e.options); err != nil {
 		return err
 	}
 	gateway := e.deployment.gateways[gatewayCount-1]
-	readFirstDay := func() error { return gateway.readJSON(ctx, "/v1/business-day", &e.firstDay) }
-	if err := retryUntilSuccess(ctx, readFirstDay); err != nil {
+	return retryUntilSuccess(ctx, func() error { return gateway.readJSON(ctx, "/v1/business-day", &e.firstDay) })
+}
+
+func (e *environment) runPhases(ctx context.Context) error {
+	if err := e.startDeployment(ctx); err != nil {
 		return err
 	}
+	gateway := e.deployment.gateways[gatewayCount-1]
 	clientError := e.runClients(ctx)
 	historyError := retryUntilSuccess(ctx, func() error { return e.readHistory(ctx, gateway) })
 	balanceError := retryUntilSuccess(ctx, func() error { return e.readBalances(ctx, gateway) })
-	return errors.Join(clientError, historyError, balanceError)
+	return errors.Join(clientError, historyError, balanceError, e.readProtocolVersion(ctx))
+}
+
+func (e *environment) readProtocolVersion(ctx context.Context) error {
+	return retryUntilSuccess(ctx, func() error {
+		sample := e.deployment.cluster.GetSamples(ctx, []int{replicaCount - 1})[0]
+		e.recorder.record.ProtocolVersion = sample.ProtocolVersion
+		if sample.Err != nil || !sample.IsActive() {
+			return fmt.Errorf("the last replica is not active: %v", &sample)
+		}
+		return nil
+	})
 }
 
 func (e *environment) runClients(ctx context.Context) error {
 	faultPhase, endFaultPhase := context.WithCancel(ctx)
 	e.faultPhase = faultPhase
-	seeds := rand.New(rand.NewPCG(e.options.Seed, 0))
-	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), 0)) }
-	injector := faultInjector{environment: e, random: newRandom()}
+	injector := faultInjector{environment: e, random: e.newRandom()}
 	var clients errgroup.Group
 	for index, kind := range e.options.Clients {
-		c := newClient(kind, index, startProxy(e, newRandom()), newRandom())
+		c := newClient(kind, index, startProxy(e, e.newRandom()), e.newRandom())
 		clients.Go(func() error {
 			defer c.proxy.Close()
 			return c.run(ctx)

@@ -94,7 +94,8 @@ func runSeeds(t *testing.T, options Options, checkRecord func(*testing.T, *Recor
 // checkPromises fails the test with the first violation of each promise.
 func checkPromises(t *testing.T, record *Record) Result {
 	result := Check(record)
-	t.Logf("%d exchanges, %d payments, %d faults; cases: %v", len(record.Exchanges), len(record.History), len(record.Faults), result.CaseCounts)
+	t.Logf("%d exchanges, %d payments, %d faults, protocol version %d; known issues: %v; cases: %v",
+		len(record.Exchanges), len(record.History), len(record.Faults), record.ProtocolVersion, result.KnownIssueCounts, result.CaseCounts)
 	for promise, messages := range result.Violations {
 		t.Errorf("%d violations of %s; the first: %s", len(messages), promise, messages[0])
 	}
