@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -48,11 +47,20 @@ func TestResentFundingGetsTheFirstOutcomeDespiteAnOwnPaymentWithItsID(t *testing
 	successor, predecessor := cluster.startPayer(), cluster.startGateway(2)
 	funding := api.Payment{Purpose: "funding", ID: "shared", Creditor: getAccountID(1), Amount: "5"}
 	cluster.nameAgent("2")
-	require.Equal(t, callEndpoint[api.Outcome](predecessor, http.MethodPost, api.LiquidityPath, funding, http.StatusOK).Status, "settled")
+	first := callEndpoint[api.Outcome](predecessor, http.MethodPost, api.LiquidityPath, funding, http.StatusOK)
+	require.Equal(t, first.Status, "settled")
+	first.Repeated = true
 	cluster.nameAgent("0")
-	successor.requireSettled(newPayment(funding.ID, "1"))
-	response := successor.sendRequest(http.MethodPost, api.LiquidityPath, funding)
-	require.NoError(t, response.Body.Close())
-	cluster.requireTotalPaid(600)
-	knownbug.ExpectFailure(t, "W915", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
+	successor.requireOutcomes("settled settled", newPayment(funding.ID, "1"), newPayment("own", "1"))
+	for _, path := range []string{api.LiquidityPath, api.CancellationsPath} {
+		repeated := callEndpoint[api.Outcome](successor, http.MethodPost, path, funding, http.StatusOK)
+		require.Equal(t, formatJSON(repeated), formatJSON(first))
+	}
+	funding.Amount = "6"
+	for _, id := range []string{"shared", "own"} {
+		funding.ID = id
+		refused := callEndpoint[api.Outcome](successor, http.MethodPost, api.LiquidityPath, funding, http.StatusConflict)
+		require.Equal(t, refused.Reason, "duplicate_id")
+	}
+	cluster.requireTotalPaid(700)
 }

@@ -53,6 +53,8 @@ type Row struct {
 	subjects []payment.Subject
 	date     payment.Date
 	kind     payment.Kind
+	// isLiquidity marks a funding or a defunding.
+	isLiquidity bool
 	// refusal, unless it is ReasonNone, was decided before the submission.
 	refusal payment.Reason
 	// returnDigest is payment.Return.GetDigest of a return, and otherwise empty.
@@ -65,7 +67,7 @@ func NewRow(data []byte) Row {
 	decoded := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(decoded)
 	_ = decoded.Decode(data) // A malformed instruction has no Kind, and the ledger refuses it.
-	row := Row{data: data, date: decoded.Date, kind: decoded.Kind}
+	row := Row{data: data, date: decoded.Date, kind: decoded.Kind, isLiquidity: decoded.Purpose.IsLiquidity()}
 	if decoded.Kind != payment.KindTransfer {
 		return row
 	}

@@ -15,7 +15,10 @@ func (t *Term) Submit(ctx context.Context, rows []Row, attempt *Attempt) ([]Outc
 	if err != nil {
 		return nil, err
 	}
-	return outcomes, MarkUnknown(t.FinalizeRefusals(ctx, rows, outcomes))
+	if err := t.FinalizeRefusals(ctx, rows, outcomes); err != nil {
+		return nil, MarkUnknown(err)
+	}
+	return outcomes, MarkUnknown(t.findOutcomesOfOtherAgents(ctx, rows, outcomes))
 }
 
 // SubmitSegment is Submit whose refusals may not be reported before FinalizeRefusals.
