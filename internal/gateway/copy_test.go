@@ -12,7 +12,20 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
+
+func findHolders(outbox *outgoingindex.Outbox, paymentIDs ...string) (holders []*outgoingindex.Record, _ error) {
+	var subjects []payment.Subject
+	for _, paymentID := range paymentIDs {
+		subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: paymentID})
+	}
+	matches, err := outbox.Find(subjects, 0)
+	for _, match := range matches {
+		holders = append(holders, match.Holder)
+	}
+	return holders, err
+}
 
 // newUpgradedCluster returns a cluster whose member 0 paid "first" and "second" under protocol version 1,
 // and "third" through a gateway that has stopped.
@@ -33,7 +46,7 @@ func TestCopyThatLacksAPaymentOfVersion1IsDiscarded(t *testing.T) {
 			var records []*outgoingindex.Record
 			var progress outgoingindex.Progress
 			cluster.editOutbox(func(genuine *outgoingindex.Outbox) (err error) {
-				records, err = genuine.Get(keptIDs...)
+				records, err = findHolders(genuine, keptIDs...)
 				progress = genuine.GetProgress()
 				return err
 			})

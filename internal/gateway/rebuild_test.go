@@ -190,7 +190,7 @@ func TestCopyThatClaimsToBeCompleteIsCheckedAgainstTheLedger(t *testing.T) {
 			var records []*outgoingindex.Record
 			var progress outgoingindex.Progress
 			cluster.editOutbox(func(genuine *outgoingindex.Outbox) (err error) {
-				records, err = genuine.Get("first", "second")
+				records, err = findHolders(genuine, "first", "second")
 				progress = genuine.GetProgress()
 				return err
 			})

@@ -116,32 +116,6 @@ func (m *Match) addRefusal(refusal RecordedRefusal, refusalsAfter protocol.Seque
 	return false
 }
 
-// Get returns Match.Holder of each payment ID.
-func (o *Outbox) Get(paymentIDs ...string) ([]*Record, error) {
-	return o.findHolders(payment.SubjectPaymentID, paymentIDs)
-}
-
-// GetByUETR is Get for UETRs in lower case. It also finds a version 1 record whose ID is the UETR.
-func (o *Outbox) GetByUETR(uetrs ...string) ([]*Record, error) {
-	return o.findHolders(payment.SubjectUETR, uetrs)
-}
-
-func (o *Outbox) findHolders(kind payment.SubjectKind, texts []string) ([]*Record, error) {
-	subjects := make([]payment.Subject, len(texts))
-	for index, text := range texts {
-		subjects[index] = payment.Subject{Kind: kind, Text: text}
-	}
-	matches, err := o.Find(subjects, 0)
-	if err != nil {
-		return nil, err
-	}
-	holders := make([]*Record, len(matches))
-	for index := range matches {
-		holders[index] = matches[index].Holder
-	}
-	return holders, nil
-}
-
 // ListByID returns every transfer with exactly paymentID. Under protocol version 1, a member's client key could
 // use an ID that was in use.
 func (o *Outbox) ListByID(paymentID string) (records []*Record, _ error) {

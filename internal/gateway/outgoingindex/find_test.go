@@ -14,6 +14,32 @@ import (
 
 var polledSubject = payment.Subject{Kind: payment.SubjectPaymentID, Text: "polled"}
 
+// Get returns Match.Holder of each payment ID.
+func (o *Outbox) Get(paymentIDs ...string) ([]*Record, error) {
+	return o.findHolders(payment.SubjectPaymentID, paymentIDs)
+}
+
+// GetByUETR is Get for UETRs in lower case. It also finds a version 1 record whose ID is the UETR.
+func (o *Outbox) GetByUETR(uetrs ...string) ([]*Record, error) {
+	return o.findHolders(payment.SubjectUETR, uetrs)
+}
+
+func (o *Outbox) findHolders(kind payment.SubjectKind, texts []string) ([]*Record, error) {
+	subjects := make([]payment.Subject, len(texts))
+	for index, text := range texts {
+		subjects[index] = payment.Subject{Kind: kind, Text: text}
+	}
+	matches, err := o.Find(subjects, 0)
+	if err != nil {
+		return nil, err
+	}
+	holders := make([]*Record, len(matches))
+	for index := range matches {
+		holders[index] = matches[index].Holder
+	}
+	return holders, nil
+}
+
 // newRefusalRecord returns a refusal in the form of version. A dated one executed on its date.
 func newRefusalRecord(t testing.TB, sequence protocol.Sequence, refusal payment.Refusal, version uint8) *Record {
 	instruction, err := payment.AppendRefusal(nil, refusal, version)

@@ -145,12 +145,6 @@ type Result struct {
 	BusinessDay payment.Date `json:"business_day,omitzero"`
 }
 
-// DecodeResult returns the JSON form of the ledger's result of a transfer.
-func DecodeResult(data []byte) (Result, error) {
-	decoded, err := payment.DecodeResult(data)
-	return newResult(&decoded), err
-}
-
 func newResult(decoded *payment.Result) Result {
 	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String(), BusinessDay: decoded.GetBusinessDay()}
 	if decoded.Reason == payment.ReasonNone {
@@ -167,7 +161,7 @@ func (r Result) GetReason() (reason payment.Reason) {
 	return reason
 }
 
-// EncodeResult is the inverse of DecodeResult.
+// EncodeResult is the inverse of DecodeOutcome.
 func (r Result) EncodeResult() []byte {
 	result := payment.Result{Reason: r.GetReason()}
 	if r.CreditorMember != nil {

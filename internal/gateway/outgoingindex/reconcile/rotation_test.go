@@ -227,7 +227,7 @@ func TestRotationEndsTheTrustInAnOutboxThatRelease7ebecb2Restored(t *testing.T) 
 					openOutbox()
 				}
 				if require.ErrorIs(t, reconcileWithin(time.Minute), test.expectedAtUpgrade); test.expectedAtUpgrade != nil {
-					_, err := r.Outbox.Get("first")
+					_, err := r.Outbox.Find([]payment.Subject{{Text: "first"}}, 0)
 					require.Equal(t, r.Outbox.IsTrusted() && err == nil, false)
 					return
 				}
