@@ -1,6 +1,8 @@
 // Package paymentclient makes payments through a member's gateways. Each payment ID and each UETR
 // settles at most once, however often and from however many programs it is sent.
 //
+// A caller follows two rules: call Pay until it returns an outcome; to give up, call Cancel until it returns one.
+//
 // Every method retries, and moves on to the member's next gateway, until a gateway has responded or its
 // context ends. A response that a proxy wrote, or that does not match the request, counts as none.
 package paymentclient

@@ -19,7 +19,7 @@ var (
 	// refused the only attempt. It says nothing about an earlier call.
 	ErrRefused = errors.New("the payment was not sent")
 	// ErrOutcomeUnknown means that the payment may have been made, or may still be. Sending it again
-	// with the same ID is safe, and returns its outcome.
+	// with the same ID is safe, and returns its outcome. So does Cancel.
 	ErrOutcomeUnknown = errors.New("the outcome is unknown")
 	// ErrNotFound means that the payment has not executed and will not unless it is sent again, or
 	// that it had a date and has left the duplicate window. FindByUETR also returns it for a payment of protocol

@@ -75,6 +75,7 @@ func TestNoMethodAcceptsAnInvalidResponse(t *testing.T) {
 	methods := map[string]func(context.Context, *Client) error{
 		"Pay":         func(ctx context.Context, c *Client) error { return getError(c.Pay(ctx, testTransfer)) },
 		"FundAccount": func(ctx context.Context, c *Client) error { return getError(c.FundAccount(ctx, funding)) },
+		"Cancel":      func(ctx context.Context, c *Client) error { return getError(c.Cancel(ctx, testTransfer)) },
 		"FindByID":    func(ctx context.Context, c *Client) error { return getError(c.FindByID(ctx, "p")) },
 		"FindByUETR": func(ctx context.Context, c *Client) error {
 			return getError(c.FindByUETR(ctx, "8a562c67-ca16-48ba-b074-65581be6f011"))

@@ -49,6 +49,7 @@ func TestPaymentExamples(t *testing.T) {
 	for range 2 {
 		requireContains(t, runProgram(t, filepath.Join(examplesPath, "curl/payment.sh"), directory, "http://"+cluster.Config.Replicas[0].GatewayAddress),
 			`{"id":"curl-1","status":"settled"`, `{"id":"curl-3","status":"rejected","reason":"insufficient_funds"`,
+			`{"id":"curl-4","status":"rejected","reason":"cancelled"`,
 			`"signatures":[{"replica":`, `"account":"SAVINGS-1","balance":"2.50"`, `{"type":"payment"`, `{"type":"end"`, "provisional_closing_balance")
 		requireContains(t, requireSuccess(t, "submit", "--dir", directory, filepath.Join(examplesPath, "payments.csv")),
 			"file-1,settled", "file-2,settled", "file-3,rejected,insufficient_funds")

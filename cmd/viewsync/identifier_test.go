@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -81,6 +82,54 @@ func TestIDsThatAReleaseSavedRepeatInBothSpellings(t *testing.T) {
 	output = c.runCommand(0, "submit "+writeTemporaryFile(t, c.runCommand(0, "export payments")))
 	require.Equal(t, strings.Count(output, ",true\n"), len(savedIDs))
 	requireContains(t, c.runCommand(0, "receipt get padded"), `"padded  "`)
+	actualBalance, err := member.GetBalance(ctx, newEuroTransfer("").Debtor)
+	require.NoError(t, err)
+	require.Equal(t, actualBalance, expectedBalance)
+}
+
+func TestEveryEntryRefusesAnUncleanID(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	ctx := newTestContext(t)
+	gateway := openGatewayClient(t, c.Cluster, 0)
+	member, err := paymentclient.Open(c.getPath(0))
+	require.NoError(t, err)
+	defer member.Close()
+	c.runCommand(0, "submit "+writeTemporaryFile(t, formatPaymentFile("paid  ")))
+	expectedBalance, err := member.GetBalance(ctx, newEuroTransfer("").Debtor)
+	require.NoError(t, err)
+
+	for paymentID, problem := range map[string]string{
+		"paid  ": "trailing spaces", "paid\u200b": "U+200B", "Mu\u0308ller": "NFC", `="0042"`: "text formula", "NONREF": "missing value",
+	} {
+		submitted := api.NewPayment(newEuroTransfer(paymentID), payment.Currency{Code: "EUR", Exponent: 2})
+		returned := api.Payment{ID: paymentID, Purpose: "return", Amount: "1.00", Original: &api.Original{ID: "p"}}
+		for _, request := range []*api.Request{
+			api.NewPaymentRequest(&submitted, &api.Outcome{}),
+			api.NewCancellationRequest(&submitted, &api.Outcome{}),
+			api.NewPaymentRequest(&returned, &api.Outcome{}),
+			api.NewPaymentRequest(&api.Payment{ID: paymentID, Purpose: "funding", Creditor: submitted.Debtor, Amount: "1.00"}, &api.Outcome{}),
+			{Method: http.MethodPost, Path: api.BatchesPath, Body: api.Batch{Payments: api.PaymentList{
+				{ID: "clean", Debtor: submitted.Debtor, Creditor: submitted.Creditor, Amount: "1.00"}, submitted,
+			}}},
+		} {
+			err := gateway.SendWithRetries(ctx, request)
+			require.ErrorContains(t, err, problem)
+			require.Equal(t, api.HasCode(err, api.CodeInvalidRequest), true)
+		}
+		_, err := member.Pay(ctx, newEuroTransfer(paymentID))
+		require.ErrorIs(t, err, paymentclient.ErrRefused)
+		require.ErrorContains(t, err, problem)
+		if strings.TrimSpace(paymentID) == paymentID {
+			requireFailure(t, problem, c.getArguments(0, "submit "+writeTemporaryFile(t, formatPaymentFile("clean", paymentID)))...)
+		}
+		found, err := member.FindByID(ctx, paymentID)
+		if payment.CleanPaymentID(paymentID) == "paid" {
+			require.NoError(t, err)
+			require.Equal(t, found.ID, "paid")
+		} else {
+			require.ErrorContains(t, err, problem)
+		}
+	}
 	actualBalance, err := member.GetBalance(ctx, newEuroTransfer("").Debtor)
 	require.NoError(t, err)
 	require.Equal(t, actualBalance, expectedBalance)

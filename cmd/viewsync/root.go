@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newStatementCommand(),
 		newStatusCommand(),
 		newSubmitCommand(),
+		newCancelCommand(),
 		newTokensCommand(),
 		newVerifyCommand(),
 		newVerifyEvidenceCommand(),

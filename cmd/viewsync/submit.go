@@ -25,7 +25,7 @@ id,status,reason,sequence,index,time,repeated. repeated is true for a payment th
 and so was not executed again.
 
 The whole file is validated before anything is sent, and an unknown column or element is refused.
-Running the command again resumes the file and pays nothing twice.
+Running the command again resumes the file and pays nothing twice; "viewsync cancel" gives it up.
 The exit code is 0 once every payment has an outcome, settled or rejected.`,
 		Example: `  viewsync submit --dir cluster/replica-0 payments.csv > outcomes.csv
   viewsync submit --dir cluster/replica-0 --expected-count 3 --expected-sum 1262.50 payments.csv

@@ -9,12 +9,12 @@ readonly directory=${1:?usage: payment.sh REPLICA_DIRECTORY GATEWAY_URL}
 readonly gateway=${2:?usage: payment.sh REPLICA_DIRECTORY GATEWAY_URL}
 readonly debtor=ZZ66000000000000000000 # a generated account of member 0
 
-# A retry is always safe, so curl may repeat any call. The header is passed as a file to keep the
-# token out of the process list.
+# A retry is always safe, so curl may repeat any request. --location resends a payment whose ID was looked up
+# or refused earlier. The header is passed as a file to keep the token out of the process list.
 call_gateway() {
   local path=$1
   shift
-  curl --silent --show-error --fail-with-body --retry 5 --retry-connrefused \
+  curl --silent --show-error --fail-with-body --location --retry 5 --retry-connrefused \
     --header @<(printf 'Authorization: Bearer %s\n' "$(<"$directory/gateway.token")") \
     "$gateway$path" "$@"
 }
@@ -35,8 +35,13 @@ call_gateway /v1/payment-batches --json @- <<JSON
 ]}
 JSON
 
+echo "Give up a payment. Had it settled, this would print that outcome:"
+call_gateway /v1/payments/curl-4/cancellation --json @- <<JSON
+{"id": "curl-4", "debtor": "$debtor", "creditor": "SAVINGS-1", "expected_creditor_member": 0, "amount": "5.00"}
+JSON
+
 echo "Look up a payment:"
-call_gateway /v1/payments/curl-1
+call_gateway '/v1/payments/curl-1?fence=false'
 
 echo "Get its receipt:"
 call_gateway /v1/payments/curl-1/receipt

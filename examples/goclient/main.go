@@ -8,6 +8,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -31,6 +32,18 @@ func main() {
 	}
 }
 
+// payOrCancel resends transfer for ten seconds, and then gives it up. It may have settled by then, so only the
+// outcome of the cancellation says whether it was paid.
+func payOrCancel(ctx context.Context, member *paymentclient.Client, transfer payment.Transfer) (paymentclient.Outcome, error) {
+	paymentContext, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	outcome, err := member.Pay(paymentContext, transfer)
+	if errors.Is(err, paymentclient.ErrOutcomeUnknown) {
+		return member.Cancel(ctx, transfer)
+	}
+	return outcome, err
+}
+
 func makePayment(directory, paymentID string) error {
 	member, err := paymentclient.Open(directory)
 	if err != nil {
@@ -42,7 +55,7 @@ func makePayment(directory, paymentID string) error {
 
 	// In a cluster with generated accounts, member m owns account m.
 	debtor, creditor := string(payment.AppendGeneratedID(nil, 0)), string(payment.AppendGeneratedID(nil, 1))
-	outcome, err := member.Pay(ctx, payment.Transfer{ID: paymentID, Debtor: debtor, Creditor: creditor, Amount: 1250})
+	outcome, err := payOrCancel(ctx, member, payment.Transfer{ID: paymentID, Debtor: debtor, Creditor: creditor, Amount: 1250})
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to retry with payment ID %s", err, paymentID)
 	}

@@ -64,6 +64,7 @@ var reasonCodes = map[payment.Reason]string{
 	payment.ReasonAccountBlocked:         "AC06",
 	payment.ReasonAccountClosed:          "AC04",
 	payment.ReasonReturnExceedsOriginal:  "AM09",
+	payment.ReasonCancelled:              "DS02",
 	payment.ReasonMalformed:              "FF01",
 	payment.ReasonFutureDate:             "DT01",
 	payment.ReasonAmbiguousAccount:       "AC01",

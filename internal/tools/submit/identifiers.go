@@ -93,5 +93,3 @@ func (s *sender) refuseMisreadRepeat(ctx context.Context, row *paymentfile.Payme
 	}
 	return nil
 }
-
-func selectAll(string) bool { return true }

@@ -14,23 +14,32 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// Summary counts the outcomes of a file. Each payment is in one count.
+// Summary counts the outcomes of a file. Each payment is in one count, apart from duplicateCount.
 type Summary struct {
 	settledCount, rejectedCount                 int
 	repeatedSettledCount, repeatedRejectedCount int
 	unknownCount                                int
+	cancelledCount                              int
+	// duplicateCount is the part of rejectedCount whose ID or UETR belongs to a payment with other content.
+	duplicateCount int
 }
 
-func (s *Summary) addOutcome(outcome *api.Outcome) {
+// AddOutcome counts outcome.
+func (s *Summary) AddOutcome(outcome *api.Outcome) {
 	switch isSettled := outcome.Status == payment.StatusSettled; {
 	case outcome.Status == api.StatusUnknown:
 		s.unknownCount++
+	case outcome.Reason == payment.ReasonCancelled.String():
+		s.cancelledCount++
 	case outcome.Repeated && isSettled:
 		s.repeatedSettledCount++
 	case outcome.Repeated:
 		s.repeatedRejectedCount++
 	case isSettled:
 		s.settledCount++
+	case outcome.Reason == payment.ReasonDuplicateID.String():
+		s.rejectedCount++
+		s.duplicateCount++
 	default:
 		s.rejectedCount++
 	}
@@ -41,6 +50,9 @@ func (s *Summary) String() string {
 	if count := s.repeatedSettledCount + s.repeatedRejectedCount; count > 0 {
 		text += fmt.Sprintf(", %d repeated (not executed again; first outcomes: settled %d, rejected %d)",
 			count, s.repeatedSettledCount, s.repeatedRejectedCount)
+	}
+	if s.cancelledCount > 0 {
+		text += fmt.Sprintf(", %d cancelled", s.cancelledCount)
 	}
 	if s.unknownCount > 0 {
 		text += fmt.Sprintf(", %d unknown", s.unknownCount)
@@ -55,6 +67,17 @@ func (s *Summary) CheckComplete() error {
 	}
 	return fmt.Errorf("outcome unknown for %d of the payments, which are dated before the duplicate window or have an ID in use: this run did not pay them, "+
 		"but an earlier one may have; check the payment history before paying them again", s.unknownCount)
+}
+
+// CheckUnpaid returns an error unless the outcomes show that no payment has settled.
+func (s *Summary) CheckUnpaid() error {
+	if count := s.settledCount + s.repeatedSettledCount; count > 0 {
+		return fmt.Errorf("%d of the payments had settled, which a cancellation does not undo", count)
+	}
+	if s.duplicateCount > 0 {
+		return fmt.Errorf("%d of the payments have the ID or UETR of a payment with other content, which may have settled; look them up", s.duplicateCount)
+	}
+	return s.CheckComplete()
 }
 
 // Report writes the outcomes of a file as CSV and, optionally, as a pacs.002 status report.
@@ -87,7 +110,7 @@ func (r *Report) WriteBatch(batch Batch) error {
 }
 
 func (r *Report) writeOutcome(reported *paymentfile.Payment, outcome *api.Outcome) error {
-	r.Summary.addOutcome(outcome)
+	r.Summary.AddOutcome(outcome)
 	var position api.Position
 	var sequenceText, indexText string
 	if outcome.Position != nil {
