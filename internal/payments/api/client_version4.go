@@ -40,9 +40,6 @@ func isVersion4Error(failure *Error, method string) bool {
 	return slices.Contains(version4ErrorCodes[failure.HTTPStatus], failure.Code)
 }
 
-// version4BusinessDayHeader may accompany FenceHeader in a refusal, and applies to the later attempts of that request.
-const version4BusinessDayHeader = "Viewsync-Business-Day"
-
 // explainUnknownRoute names the cause if a v0.4.0 gateway has refused a cancellation, and otherwise returns err.
 func explainUnknownRoute(request *Request, err error) error {
 	if request.Path == CancellationsPath && HasCode(err, CodeUnknownRoute) {

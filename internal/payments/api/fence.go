@@ -23,7 +23,7 @@ func (c *Client) sendFenced(ctx context.Context, request *Request, header http.H
 		switch {
 		case isRefusal && nextToken != "":
 			c.fencingToken.Store(new(nextToken))
-			for _, name := range []string{FenceHeader, BatchSequenceHeader, version4BusinessDayHeader} {
+			for _, name := range []string{FenceHeader, BatchSequenceHeader, BusinessDayHeader} {
 				if value := received.header.Get(name); value != "" {
 					header.Set(name, value)
 				}
