@@ -18,6 +18,7 @@ A bank's review also objected that the last firm's restart activates a version w
 | Is a v0.4.0 replica refused then? | Yes; no | No. It needs the connection to learn the epoch, and then stops with the reason |
 | How does the refused program's operator learn why? | From the replica's log only; from a message | Wire version 3 has no such message. But its decoder quotes a hello's build name that has spaces, so the reason is sent as that name |
 | Who reports `client_outdated`? | Every replica; the member's own | Its own. One forgotten gateway would otherwise alert 31 firms |
+| When does a stored cluster of an old release reach version 4? | Once every voter has reported it; with any quorum | With any quorum, since no replica without it can connect. Gateways need it, so one absent voter had stopped all payments after a restart from v0.1.0 |
 | What if a quorum votes past `--max-protocol-version`? | Stop, as v0.4.0 would; follow | Follow. The way back has ended either way, and stopping would spend one of the f faults |
 
 ## Limit

@@ -78,6 +78,8 @@ func TestReleasedBuildResumesAfterAnUpgradeWithAVersionLimit(t *testing.T) {
 	defer gateway.Close()
 	refusal, _ := errors.AsType[*api.Error](gateway.Call(t.Context(), http.MethodGet, "/v1/payments/absent", nil, &api.Outcome{}))
 	require.Equal(t, refusal.HTTPStatus, http.StatusNotFound)
+	cancelled := api.Payment{ID: "cancelled", Debtor: account, Creditor: payment.GenerateAccount(2, 4).ID, Amount: "1.00"}
+	require.NoError(t, gateway.SendWithRetries(newTestContext(t), api.NewCancellationRequest(&cancelled, &api.Outcome{})))
 	c.runCommand(member, "archive")
 	require.WaitUntil(t, testTimeout, "a checkpoint is committed", func() bool { return c.hasCheckpoint(member) })
 	requireContains(t, c.runCommand(member, "status"), "protocol version 4.", "protocol versions up to 4): replicas 0, 1, 2, 3.")
@@ -94,6 +96,7 @@ func TestReleasedBuildResumesAfterAnUpgradeWithAVersionLimit(t *testing.T) {
 			requireContains(t, runCommand(member, newSubmitCommand(id)), id+",settled,", ",true\n")
 		}
 		requireContains(t, runCommand(2, returnCommand), "settled", "true")
+		requireContains(t, runCommand(member, newSubmitCommand(cancelled.ID)), "cancelled,rejected,")
 	}
 	requireRepeats(c.runRelease)
 	c.runRelease(member, "archive")

@@ -125,7 +125,7 @@ type Status struct {
 	ResultChain Hash
 	Voting      bool
 	Counter     SignedCounter
-	// MaxVersion is the highest protocol version that the sender supports. In an epoch of Version1 it is Version2.
+	// MaxVersion is the highest protocol version that the sender approves.
 	MaxVersion Version
 	// AwaitedLanes lists the origins whose batches a leader proposes only once they are acknowledged.
 	AwaitedLanes []MemberID

@@ -86,35 +86,37 @@ func (n *Node) updateCandidates() {
 // canRunEpoch reports whether an approval of next may count this replica as available in it.
 func (n *Node) canRunEpoch(next *protocol.Configuration) bool {
 	self := n.identity.Self
-	return next.Epoch == n.identity.Committee.Epoch+1 && next.Version <= n.getMaxApprovedVersion() &&
+	return next.Epoch == n.identity.Committee.Epoch+1 && next.Version <= n.getAnnouncedVersion() &&
 		(!next.IsVoter(self) || n.findSigner(next.Members[self].ReplicaKey) != nil)
 }
 
-// getAnnouncedVersion returns the highest protocol version that this replica approves without a vote. Version 1
-// orders no request, so every quorum must be able to leave it. Version 2 is the only successor that needs no status
-// of the other voters.
+// getAnnouncedVersion returns the highest protocol version that this replica approves. Despite Config.VersionLimit,
+// it follows a version that a quorum has activated without it.
 func (n *Node) getAnnouncedVersion() protocol.Version {
-	if n.identity.Committee.Version == protocol.Version1 {
-		return protocol.Version2
-	}
-	return n.getMaxApprovedVersion()
-}
-
-// getMaxApprovedVersion applies Config.VersionLimit. A replica follows a version that a quorum has activated without it.
-func (n *Node) getMaxApprovedVersion() protocol.Version {
 	return max(cmp.Or(n.versionLimit, protocol.MaxVersion), n.identity.Committee.Version)
 }
 
-// listUpgradeCandidates returns each later protocol version that every voter supports, highest first. Replicas may
-// hold statuses of different builds of one voter, so the highest alone might lack a quorum.
-func (n *Node) listUpgradeCandidates() (candidates []*protocol.Candidate) {
-	committee, version := n.identity.Committee, n.getAnnouncedVersion()
-	for _, voter := range committee.ListVoters() {
-		if status := n.peers.GetPeer(voter).Status; status != nil {
-			version = min(version, max(status.MaxVersion, protocol.Version2))
+// getCommonVersion returns the highest protocol version that every voter supports. The handshake refuses a replica
+// without Version4, so any quorum reaches that version, which gateways need, without a status of the other voters.
+func (n *Node) getCommonVersion() protocol.Version {
+	version := n.getAnnouncedVersion()
+	for _, voter := range n.identity.Committee.ListVoters() {
+		if status := n.peers.GetStatus(voter); status != nil {
+			version = min(version, max(status.MaxVersion, protocol.Version4))
 		} else if voter != n.identity.Self {
-			version = protocol.Version2
+			version = protocol.Version4
 		}
+	}
+	return version
+}
+
+// listUpgradeCandidates returns each later protocol version up to getCommonVersion, highest first. Replicas may
+// hold different statuses of one voter, so the highest alone might lack a quorum. Version1 is followed by Version2.
+func (n *Node) listUpgradeCandidates() (candidates []*protocol.Candidate) {
+	committee := n.identity.Committee
+	version := n.getCommonVersion()
+	if committee.Version == protocol.Version1 {
+		version = protocol.Version2
 	}
 	for ; version > committee.Version; version-- {
 		candidate := &protocol.Candidate{Next: committee.NewSuccessor()}

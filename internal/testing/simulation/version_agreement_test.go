@@ -29,28 +29,20 @@ func TestQuorumLeavesVersion1InAnyOrderOfStarts(t *testing.T) {
 		s.RunFor(3 * time.Second)
 		s.Kill(3)
 		s.Heal()
-		waitForVersion(s, protocol.Version2, 0, 1, 2)
+		waitForVersion(s, protocol.Version4, 0, 1, 2)
 		s.SaveRequest(0, ConvergenceTimeout)
 		s.Start(3)
 		waitForVersion(s, protocol.MaxVersion, 0, 1, 2, 3)
 	})
 }
 
-// Replica 3 is upgraded twice and approves nothing. Only replica 0 has a status of its second build.
-func TestQuorumAgreesOnAVersionDespiteStatusesOfDifferentBuilds(t *testing.T) {
+// Replica 3 approves nothing. Only replica 0 has its status, and so prefers a higher version than replicas 1 and 2.
+func TestQuorumAgreesOnAVersionDespiteDifferentStatusesOfAVoter(t *testing.T) {
 	runFromVersion(t, protocol.Version2, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindChangeApproval).SentBy(3))
-		statuses := s.Drop(Match{From: replicas{3}, To: replicas{1, 2}, Predicate: func(envelope Envelope) bool {
-			status, isStatus := envelope.Message.(*protocol.Status)
-			return isStatus && status.MaxVersion > protocol.Version3
-		}})
+		s.Drop(MatchKinds(protocol.KindStatus).SentBy(3).SentTo(1, 2))
 		s.RunFor(3 * time.Second)
-		waitForVersion(s, protocol.Version2, 0, 1, 2)
-		earlier := *statuses.Matched[len(statuses.Matched)-1].Message.(*protocol.Status)
-		earlier.MaxVersion = protocol.Version3
-		s.Inject(3, 1, &earlier)
-		s.Inject(3, 2, &earlier)
-		waitForVersion(s, protocol.Version3, 0, 1, 2)
+		waitForVersion(s, protocol.Version4, 0, 1, 2)
 		s.RemoveFilters()
 		waitForVersion(s, protocol.MaxVersion, 0, 1, 2, 3)
 	})
