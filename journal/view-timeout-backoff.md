@@ -18,6 +18,7 @@ recoveries cost f+1 views each ([R681](bugs/r681-feigned-recoveries.md)). Three 
 | Seven doublings of every limit | Not built. By arithmetic, any mute leader gets 26 s and any censor 39 s after an outage of a minute, where v0.4.0 needed an accomplice. Two tests of the 4.83 s bound would fail |
 | End a long view once a quorum says that it has voted | Rejected on paper. The Byzantine voters say so too, and complete that quorum without the slow voter |
 | Reset the backoff when a voter reconnects | Rejected on paper. It is R681 with another signal |
+| The chosen rule for all seven doublings, and a second backoff for waits on the leader | Not built. It would spare the 2.1 s after an outage. But voters that answer each step just in time could confine the second backoff's evidence to extended views, so a stable view would take 3 (f+1)² views |
 | **Apply the last four doublings only while the voter's own statement lacks a quorum** | Chosen |
 
 The fact that v0.4.0 inferred from claims is whether a quorum has voted. Only signed votes prove that, and only the leader received them. In a view with more than
@@ -39,6 +40,7 @@ Simulated, one seed each.
 | Seven doublings, a restarted voter, and a leader that withholds its NEW-VIEW | Not run | 2.2 s |
 | The same with withheld certificates, or proposals to only f+1 voters | Not run | 0.8 s |
 | 31 voters, ten mute leaders from a view with six doublings, after an absence | Not run | 3.6 s |
+| The same with ten censors, from a view with three doublings | Not run | 5.9 s |
 | A censor after an absence of 3 s, the worst of 3,177 searched schedules of four replicas | 0.5 s | 3.9 s |
 
 Seeds 1 to 10,000, from the heal until every replica votes and every request is saved:

@@ -8,7 +8,7 @@ import (
 )
 
 // pausePeriodically returns during a pause of voter. If a quorum needs voter, each pause stops the quorum
-// clock, and no run between two is as long as a leader's turn.
+// clock, and no run between two is as long as a leader's grace period.
 func pausePeriodically(s *Simulation, voter protocol.MemberID) {
 	const pauseTime, period = 400 * time.Millisecond, 460 * time.Millisecond
 	repeatEvery(s, period, func() {
@@ -33,7 +33,12 @@ func TestCorrectLeaderKeepsItsViewBesideAVoterThatPausesPeriodically(t *testing.
 		pausePeriodically(s, 0)
 		s.Pause(2)
 		s.RunFor(30 * time.Second)
-		s.SaveRequest(3, 2*time.Second)
+		// Origins refuse requests during the pauses, so the time until an admission depends on the client's retries.
+		request := s.SaveRequest(3, ConvergenceTimeout)
+		wait := request.SavedAt - request.Admissions[len(request.Admissions)-1].At
+		if wait > 2*time.Second {
+			s.Failf("the admitted request waited for %v, expected at most 2s", wait)
+		}
 		requireView(s, 1, 1, 3)
 	})
 }

@@ -146,21 +146,22 @@ func dropJoinerApprovals(s *Simulation, member, joiner protocol.MemberID) *Filte
 	return filter
 }
 
+func hasBackfilled(s *Simulation, member protocol.MemberID) bool {
+	return slices.Contains(listHolders(s, 1), member) && s.GetStatus(member).HistoryComplete
+}
+
 // failJoinerDuringDeferral requires that a replacement completes after removeFault, and not before it.
 func failJoinerDuringDeferral(t *testing.T, injectFault func(s *Simulation, joiner protocol.MemberID) (removeFault func())) {
 	const joiner = 6
 	replaceEveryVoter(t, func(s *Simulation) {
 		// The joiner approves first, while the two newest voters still defer.
 		droppedRequests := s.Drop(MatchKinds(protocol.KindHistoryRequest).SentBy(4, 5))
-		s.WaitUntil("the joiner's backfill ends", 10*time.Minute, func() bool { return slices.Contains(listHolders(s, 1), joiner) })
+		s.WaitUntil("the joiner's backfill ends", 10*time.Minute, func() bool { return hasBackfilled(s, joiner) })
 		s.RunFor(5 * time.Second)
 		requireEqual(s, "whether the replacement is deferred", s.Committee.IsActive(joiner) && !s.Committee.IsVoter(joiner), true)
 		removeFault := injectFault(s, joiner)
 		droppedRequests.Remove()
-		s.WaitUntil("the backfill ends", 10*time.Minute, func() bool {
-			holders := listHolders(s, 1)
-			return slices.Contains(holders, 4) || slices.Contains(holders, 5)
-		})
+		s.WaitUntil("the backfill ends", 10*time.Minute, func() bool { return hasBackfilled(s, 4) || hasBackfilled(s, 5) })
 		s.RunFor(5 * time.Second)
 		requireEqual(s, "whether the faulty joiner is a voter", s.Committee.IsVoter(joiner), false)
 		removeFault()
@@ -177,6 +178,11 @@ func replaceEveryVoter(t *testing.T, injectFault func(*Simulation)) {
 		s.StartLoad(Load{Interval: Latency{5 * time.Millisecond, 10 * time.Millisecond}, Window: 4, PaddingSize: 4000})
 		s.RunFor(3 * time.Second)
 		s.StopLoad()
+		// A joiner that replayed from genesis would have nothing to backfill.
+		s.Drop(Match{Predicate: func(envelope Envelope) bool {
+			request, isRequest := envelope.Message.(*protocol.BatchRequest)
+			return isRequest && request.Locations[0].Sequence <= first
+		}})
 		// Until two have left, a quorum holds the history, and no replacement waits for a backfill.
 		for member, timeout := range []time.Duration{10 * time.Second, 10 * time.Second, 10 * time.Minute, 10 * time.Minute} {
 			voteForReplacement(s, protocol.MemberID(member))

@@ -25,6 +25,27 @@ func TestTimeoutRecoversAfterTheQuorumReturns(t *testing.T) {
 	})
 }
 
+// The first of ten censors leads view 44, which has three doublings when the absent voter returns.
+func TestExtendedViewAmongTenCensorsAddsOnlyItsGracePeriod(t *testing.T) {
+	const absent, extension = 0, 2100 * time.Millisecond
+	censors := listRange(13, 10)
+	config := newSkewedConfig(31, true)
+	config.Byzantine = listScriptedByzantine(censors...)
+	config.RetryTimeout = time.Hour
+	runSchedule(t, config, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse).SentTo(censors...))
+		s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(censors...))
+		s.Isolate(absent)
+		s.Submit(0, 2)
+		waitForExtendedView(s, 2, censors[0], 8*baseTimeout)
+		s.Heal()
+		request := s.Submit(0, 2)
+		s.WaitUntil("the request is saved", ConvergenceTimeout, request.IsSaved)
+		checkWait(t, request, paymentBound+extension)
+		requireEqual(s, "the leader", s.GetLeader(), censors[len(censors)-1]+1)
+	})
+}
+
 // waitForExtendedView waits until observer has entered a view of leader with at least minTimeout.
 func waitForExtendedView(s *Simulation, observer, leader protocol.MemberID, minTimeout time.Duration) {
 	s.pollUntil(10*time.Minute, s.Committee.TickInterval(), func() error {
