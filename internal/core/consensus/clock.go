@@ -71,7 +71,8 @@ func (c *blockClock) isOlder(at time.Duration, timeoutCount time.Duration) bool 
 
 func (c *blockClock) expirePrepares() {
 	for len(c.prepares) > 0 && c.isOlder(c.prepares[0].at, expiryTimeouts) {
-		c.expired, c.prepares = c.prepares[0].rank, c.prepares[1:]
+		c.expired = c.prepares[0].rank
+		c.prepares = c.prepares[1:]
 	}
 }
 
@@ -201,8 +202,10 @@ func (e *Engine) sendClockReading() {
 	if basis.View != e.votes.EnteredView() || !isNewBasis && now-c.sentAt < interval || c.IsExpired(basis) {
 		return
 	}
-	if c.sentAt = now; basis != c.sentBasis {
-		c.sentBasis, c.basisSentAt = basis, now
+	c.sentAt = now
+	if basis != c.sentBasis {
+		c.sentBasis = basis
+		c.basisSentAt = now
 	}
 	if reading := e.identity.NewClockReading(basis, e.runtime.ReadWallClock()); e.IsLeader() {
 		c.readings.Put(reading)

@@ -135,11 +135,13 @@ func (e *Engine) Resume(recovery *storage.Recovery) error {
 	if highest != nil {
 		e.addCertifiedBlock(*highest)
 	}
-	if e.newView = newView; newView != nil {
+	e.newView = newView
+	if newView != nil {
 		e.votes.EnterView(newView.View)
 		e.addCertifiedBlock(newView.Anchor)
 	}
-	if e.timeoutCertificate = timeout; timeout != nil {
+	e.timeoutCertificate = timeout
+	if timeout != nil {
 		e.votes.EnterView(timeout.View + 1)
 	}
 	e.firstLeadableView = e.votes.EnteredView() + 1

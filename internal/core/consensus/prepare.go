@@ -89,7 +89,8 @@ func (e *Engine) GetPrepareTarget() (protocol.BlockID, bool) {
 	}
 	target, weight := e.getPrepareParent(), 0
 	for entry := e.view.proposals[target.Sequence+1]; entry != nil && entry.Block.Parent == target.Hash; entry = e.view.proposals[target.Sequence+1] {
-		if weight += entry.Block.Weight(); weight > maxUncommittedWeight {
+		weight += entry.Block.Weight()
+		if weight > maxUncommittedWeight {
 			// Fetching every proposed batch would let a faulty leader fill this replica's memory.
 			break
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // The weight in flight is what the cluster commits within the target latency, within these limits. The lower
-// one holds every obligation.
+// one holds every pending commit.
 const (
 	minInFlightWeight = protocol.MaxBlockWeight
 	maxInFlightWeight = maxUncommittedWeight / 2

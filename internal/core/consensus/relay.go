@@ -58,7 +58,8 @@ func (e *Engine) relayCertificate(certificate *protocol.Certificate) bool {
 		return false
 	}
 	if certificate.Phase == protocol.PhasePrepare && state.awaited <= e.chain.GetCertifiedID().Sequence {
-		state.awaited, state.relayedAt = certificate.Block.Sequence, now
+		state.awaited = certificate.Block.Sequence
+		state.relayedAt = now
 	}
 	var excluded []protocol.MemberID
 	for group := range slices.Chunk(e.committee.ListVoters(), e.tuning.CertificateGroupSize) {
@@ -87,7 +88,8 @@ func (e *Engine) checkRelays() {
 	state, now := &e.view.relay, e.runtime.Now()
 	if state.awaited > e.chain.GetCertifiedID().Sequence && now-state.relayedAt > e.timing.StatusInterval()/2+2*e.timing.RoundTrip()+e.timing.WriteDelay() {
 		e.runtime.Mark("certificate_relays_failed")
-		state.awaited, state.directUntil = 0, now+directTimeouts*e.committee.BaseTimeout
+		state.awaited = 0
+		state.directUntil = now + directTimeouts*e.committee.BaseTimeout
 		e.runtime.Broadcast(e.highestCertificate)
 	}
 }

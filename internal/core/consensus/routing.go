@@ -18,7 +18,9 @@ func (e *Engine) shouldBroadcastVotes() bool {
 // FillStatus tells the leader whether this replica forms certificates from broadcast votes in time. See
 // journal/certificate-routing.md.
 func (e *Engine) FillStatus(status *protocol.Status) {
-	if status.BroadcastsVotes = e.shouldBroadcastVotes(); !status.BroadcastsVotes || e.chain.IsBehind() || e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout {
+	status.BroadcastsVotes = e.shouldBroadcastVotes()
+	hasNeededCertificate := e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout
+	if !status.BroadcastsVotes || e.chain.IsBehind() || hasNeededCertificate {
 		return
 	}
 	count := 0

@@ -100,7 +100,8 @@ func (a *approvals) setCandidates(candidates []*protocol.Candidate) {
 			t.relayIndexes = make([]int, a.identity.Committee.MemberCount())
 			t.resetAwaitedJoiners(a.identity.Self)
 		}
-		t.Candidate, tallies = candidate, append(tallies, t)
+		t.Candidate = candidate
+		tallies = append(tallies, t)
 	}
 	a.tallies = tallies
 	for member, early := range a.early {

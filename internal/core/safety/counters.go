@@ -74,7 +74,8 @@ func (p *PeerCounters) HandleProbe(from protocol.MemberID, probe *protocol.Probe
 func (p *PeerCounters) Tick() {
 	now := p.runtime.Now()
 	if p.haveChanged && (p.persistedAt == 0 || now-p.persistedAt >= persistIntervals*p.peers.Committee().StatusInterval) {
-		p.haveChanged, p.persistedAt = false, now
+		p.haveChanged = false
+		p.persistedAt = now
 		counters := slices.Clone(p.counters)
 		p.log.SetRegister(groupcommit.RegisterPeerCounters, &counters)
 		p.log.AfterSync(func() {})

@@ -187,7 +187,9 @@ func (r *Record) markLost(reason string) {
 func (r *Record) markRecovered(sequence protocol.Sequence) {
 	r.runtime.Mark("recovery_completed")
 	r.runtime.Logger.Info("recovery block committed", "sequence", sequence)
-	r.votes.isLost, r.votes.counter, r.recoverySequence = false, protocol.Counter{Recovery: sequence}, sequence
+	r.votes.isLost = false
+	r.votes.counter = protocol.Counter{Recovery: sequence}
+	r.recoverySequence = sequence
 	r.setKeyStartCounter(protocol.Counter{})
 	r.Persist(true, func() {})
 }

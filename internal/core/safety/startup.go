@@ -64,11 +64,14 @@ func NewStartup(runtime environment.Runtime, table *peers.Table, record *Record,
 // EnterEpoch returns to PhaseProbing unless a quorum of the new committee has responded. Otherwise an old
 // disk that only past members had confirmed could vote a second time in this epoch.
 func (s *Startup) EnterEpoch(epochs *protocol.Epochs, identity *protocol.Identity) {
-	s.identity, s.recoveryRequest, s.signedCounter = identity, nil, protocol.SignedCounter{}
+	s.identity = identity
+	s.recoveryRequest = nil
+	s.signedCounter = protocol.SignedCounter{}
 	s.record.EnterEpoch(epochs)
 	s.isAwaited = peers.ExtendList(s.isAwaited, identity.Committee)
 	s.hasResponded = peers.ExtendList(s.hasResponded, identity.Committee)
-	if s.hasResponded[identity.Self] = true; !s.hasQuorumResponded() && s.phase != PhaseHalted {
+	s.hasResponded[identity.Self] = true
+	if !s.hasQuorumResponded() && s.phase != PhaseHalted {
 		s.phase = PhaseProbing
 	}
 	s.target = math.MaxUint64
@@ -198,7 +201,8 @@ func (s *Startup) Advance(lastExecuted protocol.Sequence, ordering Ordering) {
 	}
 	if s.phase == PhaseCatchingUp && lastExecuted >= s.target && !s.chain.IsBehind() && (!s.IsVerifyingGenesis() || s.areAllVotersAtGenesis()) {
 		s.runtime.Logger.Info("caught up", "sequence", lastExecuted)
-		if s.phase = PhaseReady; s.record.votes.isLost {
+		s.phase = PhaseReady
+		if s.record.votes.isLost {
 			s.beginRecovery()
 		}
 	}
@@ -210,7 +214,8 @@ func (s *Startup) Advance(lastExecuted protocol.Sequence, ordering Ordering) {
 	case entry.Sequence > 0 && entry.Nonce == s.recoveryNonce:
 		if ordering.CompleteRecovery(entry.Sequence) {
 			s.record.markRecovered(entry.Sequence)
-			s.phase, s.recoveryRequest = PhaseReady, nil
+			s.phase = PhaseReady
+			s.recoveryRequest = nil
 		}
 	case s.recoveryRequest == nil || s.recoveryRequest.Previous != entry.Sequence:
 		s.recoveryRequest = s.identity.NewRecoveryRequest(s.recoveryNonce, entry.Sequence)
@@ -232,7 +237,10 @@ func (s *Startup) areAllVotersAtGenesis() bool {
 	})
 }
 
-func (s *Startup) beginRecovery() { s.phase, s.recoveryNonce = PhaseRecovering, s.runtime.NewNonce() }
+func (s *Startup) beginRecovery() {
+	s.phase = PhaseRecovering
+	s.recoveryNonce = s.runtime.NewNonce()
+}
 
 // ResendRecoveryRequest sends the pending request to every replica, so that all of them watch the leader.
 func (s *Startup) ResendRecoveryRequest() {

@@ -60,7 +60,7 @@ func TestPaymentBoundHoldsBehindTheBacklogOfALane(t *testing.T) {
 	config.Byzantine, config.RetryTimeout = listScriptedByzantine(censors...), time.Hour
 	runSchedule(t, config, func(s *Simulation) {
 		s.SaveRequest(origin, baseTimeout)
-		// A batch after a gap is never ordered, and counts as a backlog that takes a share of the obligations.
+		// A batch after a gap is never ordered, and counts as a backlog that takes a share of the pending commits.
 		for _, censor := range censors {
 			requests := []*protocol.Request{newUnregisteredRequest(s, protocol.KeyID(censor), 1, 70)}
 			injectToAll(s, censor, s.GetIdentity(censor).NewBatch(protocol.Position{Incarnation: 1, Number: 2}, requests))
