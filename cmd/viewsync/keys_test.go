@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -165,7 +166,13 @@ func TestEmptyDiskRejoinsFromGenesisThroughOnePeer(t *testing.T) {
 	}
 	require.NoError(t, os.RemoveAll(c.getPath(3, config.DataDirectoryName)))
 	require.NoError(t, os.Remove(c.getPath(3, config.EpochsFileName)))
+	// Without its peer address, the replica cannot learn the epochs from the peers that dial it.
+	addresses, err := config.LoadListenAddresses(c.getPath(3))
+	require.NoError(t, err)
+	occupied, err := net.Listen("tcp", addresses.Peer)
+	require.NoError(t, err)
 	requireWaitingReplica(t, c.Cluster, 3, "no replica answered")
+	require.NoError(t, occupied.Close())
 	requireContains(t, c.runCommand(3, "members proposals --peer "+moved.PeerAddress), moved.PeerAddress)
 	startProcess(t, newViewsyncCommand(t, c.getArguments(3, "replica --peer "+moved.PeerAddress)...))
 	c.waitForVoters(0, 3)
