@@ -53,6 +53,13 @@ of 2^24 ns far below zero. A made-up age is near that only until the next probe,
 
 ## Costs
 
+The gateway's CPU time for each payment did not rise. These runs of 5 s alternated, with four replicas and the load on the same four cores of a busy machine.
+
+| Load | v0.4.0, µs | With records, µs |
+|---|---|---|
+| 2,000 single payments a second | 300, 351, 353 | 287, 312, 335 |
+| 30,000 a second in batches of 500, which no longer read the outbox twice | 18.9, 24.3, 25.0 | 15.8, 19.4, 21.4 |
+
 - A 404 stores a record where it used to order a read. A 409 for a future date or a dated duplicate takes two ordered requests.
 - A caller without a token that pays after a 404 takes one redirect. Its second status change needs the header.
 - Without a token, a copy that is held for longer than a duplicate window passes a 404. Only a cancellation stops it.

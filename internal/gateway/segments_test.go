@@ -29,3 +29,33 @@ func TestBatchOfReturnsKeepsItsProgressWhenALaterOriginalIsSlow(t *testing.T) {
 	require.Equal(t, [2]bool{outcomes[returnCount-1].Repeated, outcomes[returnCount].Repeated}, [2]bool{true, false})
 	cluster.requireTotalPaid(0)
 }
+
+func TestRecordOfAnEarlierSegmentDoesNotMakeItsOwnBatchStale(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	outcomes := cluster.startPayer().submitPlainBatch(
+		cluster.newDatedRow("p", "1", 1), newOwnPayment("own"), newReturn("r", "1", api.Original{ID: "own"}), newPayment("p", "1"),
+	)
+	require.Equal(t, formatReasons(outcomes), "future_date settled settled settled")
+}
+
+func TestLookupOfALaterSegmentPrecedesOrFollowsTheWholeBatch(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	rows := []api.Payment{newOwnPayment("own"), newReturn("r", "1", api.Original{ID: "own"}), newPayment("last", "1")}
+	payer.requireNotFound("/v1/payments/last")
+	payer.requireRedirect("/v1/payment-batches", api.Batch{Payments: rows})
+	payer.requireNotFound("/v1/payments/own?fence=false")
+	cluster.treatPayments(withhold)
+	responses := make(chan []api.Outcome, 1)
+	go func() {
+		defer close(responses)
+		responses <- payer.submitPlainBatch(rows...)
+	}()
+	cluster.waitForRequests(1)
+	callEndpoint[api.Outcome](payer, http.MethodGet, "/v1/payments/last", nil, http.StatusAccepted)
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	outcomes := <-responses
+	require.Equal(t, formatReasons(outcomes), "settled settled settled")
+	require.Equal(t, outcomes[0].Repeated, false)
+}

@@ -1,5 +1,7 @@
 # No payment passed a load balancer while gateways could not reach each other
 
+[Ordered records](../refusal-records.md) have since replaced the mechanism and the tests that this note describes.
+
 Found by an independent check of the [fences](w1-payment-after-not-found.md), which had caused it. Through a round-robin nginx, `submit` made 1,777 calls in 10 s for one payment, and paid nothing.
 7ebecb2 paid in 0.8 s.
 

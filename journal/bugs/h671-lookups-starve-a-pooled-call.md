@@ -1,5 +1,7 @@
 # H671: a lookup before each attempt starved a payment on pooled connections
 
+[Ordered records](../refusal-records.md) have since replaced the mechanism and the tests that this note describes.
+
 - **Found by** an independent check of [L531](l531-refusals-on-pooled-connections.md).
 - **Symptom.** A client without a fencing token looked its ID up before each attempt, beside bursts of other calls. With a FIFO pool, or behind nginx with `keepalive` and two gateways, all 31 attempts got 503. 7ebecb2 refused none.
 - **Cause.** Each 404 fences every idle connection. Closing a refused connection did not help, because the other calls replaced it.

@@ -1,4 +1,6 @@
-# L531: a client without a fencing token gets one 503 for each idle connection (open)
+# L531: a client without a fencing token gets one 503 for each idle connection
+
+[Ordered records](../refusal-records.md) have since replaced the mechanism and the tests that this note describes.
 
 - **Found by** an independent check of [W1's narrowing](w1-payment-after-not-found.md#a-late-copy-on-an-open-connection), which causes it.
 - **Symptom.** A healthy cluster refuses a payment after its 404, or a status change after another, several times in a row. Each 503 is true, and every call succeeded in the end.

@@ -1,5 +1,7 @@
 # A payment settled after its lookup had answered 404
 
+[Ordered records](../refusal-records.md) have since replaced the mechanism and the tests that this note describes.
+
 Found by independent tests of the gateway, the clients, clearing and a recorded history. A caller who trusted the 404 and paid under a new ID paid twice.
 
 | Trigger | Cause |

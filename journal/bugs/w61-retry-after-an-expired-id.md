@@ -1,5 +1,7 @@
 # A retry reordered a batch after an ID had expired
 
+[Ordered records](../refusal-records.md) have since replaced the mechanism and the tests that this note describes.
+
 Found by reading during the fix of [automatic retries](w60-automatic-retry-reorders-a-batch.md) and by an independent check of it, and shown in the gateway's tests only.
 A row was refused, later rows executed, and the answer was lost. The client's retry then executed that row.
 

@@ -5,12 +5,11 @@ package api
 const GatewayStatusHeader = "Viewsync-Gateway-Status"
 
 const (
-	// FenceHeader holds the fencing token of a call, or in a refusal the one for its resend.
+	// FenceHeader holds the fencing token of a request, or in an error response the one for its resend.
 	FenceHeader = "Viewsync-Fence"
-	// BusinessDayHeader may accompany FenceHeader in a refusal. It applies only to the later attempts of that call.
+	// BusinessDayHeader accompanies BatchSequenceHeader. The attempts of the batch refuse any later date.
 	BusinessDayHeader = "Viewsync-Business-Day"
-	// BatchSequenceHeader holds the last block whose payments the returns of a batch see, or 0 until a refusal has set it.
-	// A refusal may append the rows that the later attempts must refuse.
+	// BatchSequenceHeader holds the block after which the refusals of a batch are repeated, or 0 until an error response has set it.
 	BatchSequenceHeader = "Viewsync-Batch-Sequence"
 	// InitialFencingToken is the token of a caller that has none yet.
 	InitialFencingToken = "0.0"
