@@ -78,12 +78,12 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	}
 	cluster := newScriptedClusterOfVersion(t, firstVersion)
 	version := max(firstVersion, protocol.Version4)
-	if version != firstVersion {
-		cluster.chain.ActivateVersion(version)
-	}
 	m := &modelRun{modelOracle: modelOracle{t: t, chain: cluster.chain}, random: rand.New(rand.NewPCG(seed, 1)), cluster: cluster, firstVersion: firstVersion, version: version}
 	// Block time is ahead of the gateways' clocks, or behind them.
 	cluster.chain.SetTime(time.Now().Truncate(24*time.Hour).AddDate(0, 0, -1000*m.random.IntN(2)))
+	if version != firstVersion {
+		cluster.chain.ActivateVersion(version)
+	}
 	for member := range m.gateways {
 		for _, directory := range []*config.Directory{cluster.directories[member], cluster.newGatewayDirectory(member, cluster.directories[member].Self.PeerAddress)} {
 			m.gateways[member] = append(m.gateways[member], &modelGateway{caller: startGateway(t, directory), directory: directory})
