@@ -41,6 +41,10 @@ caller tells them apart, and a redirect is the round trip that HTTP libraries ma
 
 The rejected options were argued, or refuted by the model. None was built.
 
+**A wrong guess.** After a takeover, a gateway repeats a batch whose caller keeps no sequence. The first version gave it the latest block that the gateway knew, on the argument that
+repeating a refusal is always safe. It moves no money, but it is a false response: a standby's block could precede the refusal of an earlier submission, and `future_date` came back a week after
+the date had opened. `TestGatewaysAgreeWithTheLedger` found that in one of 60 seeds. Now only the payer issues a batch's sequence, after an ordered read, and the gateway keeps it for such a caller.
+
 ## Forwarding
 
 A request now carries its own age, so a standby forwards it unchanged and estimates no clock. `httputil.ReverseProxy` does not fit: the request must be kept for the next payer,

@@ -112,3 +112,24 @@ func TestReturnSeesTheEarlierRowsOfItsBatch(t *testing.T) {
 		require.Equal(t, formatReasons(gateway.submitPlainBatch(rows...)), "settled settled settled ambiguous_original")
 	}
 }
+
+func TestSupersededPayerGivesANewBatchNoSequenceBeforeAnEarlierRefusal(t *testing.T) {
+	for _, usesClient := range []bool{false, true} {
+		t.Run(fmt.Sprint("with the client: ", usesClient), func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			cluster.directories[0].Settings.Gateway.AdvertiseAddress = cluster.directories[3].Settings.Listen.Gateway
+			superseded := cluster.startPayer()
+			cluster.hasStaleQueries.Store(true)
+			successor := cluster.startStandby(1)
+			successor.requireSettled(cluster.newDatedRow("used", "1", 0))
+			rows := []api.Payment{newPayment("used", "2"), newPayment("q", "1"), newPayment("q", "2"), newPayment("last", "1")}
+			successor.requireOutcomes("duplicate_id", rows[0])
+			cluster.advanceDays(windowDays + 1)
+			submitRows := superseded.submitPlainBatch
+			if usesClient {
+				submitRows = func(rows ...api.Payment) []api.Outcome { return cluster.retryBatch(superseded.client, rows...) }
+			}
+			require.Equal(t, formatReasons(submitRows(rows...)), "settled settled duplicate_id settled")
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -108,13 +109,8 @@ func (t *Term) checkToken(attempt *Attempt, row *Row, history *rowHistory) *Stal
 	return nil
 }
 
-// newStaleError also pins a batch that has no pin, which may save the caller another resend.
 func (t *Term) newStaleError(attempt *Attempt, cause string) *StaleError {
-	stale := &StaleError{Sequence: t.GetLatestSequence(), Pin: attempt.Pin, cause: cause}
-	if attempt.NeedsPin {
-		stale.Pin = Pin{Sequence: stale.Sequence, BusinessDay: t.calendar.Load().today}
-	}
-	return stale
+	return &StaleError{Sequence: t.GetLatestSequence(), Pin: attempt.Pin, cause: cause}
 }
 
 // RequirePin returns a StaleError if attempt.NeedsPin. It precedes rows whose refusal the caller cannot rule out.
@@ -122,8 +118,16 @@ func (t *Term) RequirePin(ctx context.Context, attempt *Attempt) error {
 	if !attempt.NeedsPin {
 		return nil
 	}
+	return t.issuePin(ctx, attempt, missingPinCause)
+}
+
+// issuePin returns a StaleError with a new Pin. It orders a read, because the pin must follow the refusals of all earlier
+// submissions, and a superseded term does not know those of its successor.
+func (t *Term) issuePin(ctx context.Context, attempt *Attempt, cause string) error {
 	if err := t.Confirm(ctx); err != nil {
 		return err
 	}
-	return t.newStaleError(attempt, missingPinCause)
+	stale := t.newStaleError(attempt, cause)
+	stale.Pin = Pin{Sequence: stale.Sequence, BusinessDay: cmp.Or(attempt.Pin.BusinessDay, t.calendar.Load().today)}
+	return stale
 }

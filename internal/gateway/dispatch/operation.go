@@ -72,14 +72,14 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 		o.holder = history.holder
 		return
 	case o.reason == payment.ReasonExpiredDate:
-	case history.pinnedRefusal != payment.ReasonNone:
-		o.reason = history.pinnedRefusal
 	case history.holder != nil:
 		o.reason = payment.ReasonDuplicateID
 		o.isPermanent = history.isIDHeld && GetPartition(history.holder) == 0
 	case o.reason != payment.ReasonNone:
 	case o.date > current.today, pinnedDay != 0 && o.date > pinnedDay:
 		o.reason = payment.ReasonFutureDate
+	default:
+		o.reason = history.pinnedRefusal
 	}
 	// The transfer may have executed before its identifier expired, so it must not be reported as rejected.
 	if o.reason != payment.ReasonNone && o.hasExpired(current.floor.Cutoff) {

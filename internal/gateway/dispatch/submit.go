@@ -28,6 +28,9 @@ func (t *Term) SubmitSegment(ctx context.Context, rows []Row, attempt *Attempt) 
 		execute = t.cancelRows
 	}
 	outcomes, err := execute(ctx, rows, attempt)
+	if stale, isStale := errors.AsType[*StaleError](err); isStale && attempt.NeedsPin {
+		return nil, t.issuePin(ctx, attempt, stale.cause)
+	}
 	return outcomes, markUnlessRefused(err)
 }
 

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/client"
@@ -74,8 +73,6 @@ type Elector struct {
 	// reconcileWait runs from the start of a reconciliation until one has succeeded.
 	reconcileWait wait.Stopwatch
 	reads         *dispatch.ReadMonitor
-	// readSequence is the block of the latest ordered read of the member's state.
-	readSequence atomic.Uint64
 
 	mutex sync.Mutex
 	// outbox is nil until Run has opened it. Run assigns reconciler before, and never afterwards.
@@ -172,19 +169,15 @@ type Route struct {
 	Term *dispatch.Term
 	// Peer is set if the request must be forwarded.
 	Peer *Peer
-	// Sequence is a block that had executed when the route was chosen.
-	Sequence protocol.Sequence
 }
 
-func (e *Elector) newRoute(current payer) Route {
-	route := Route{Sequence: protocol.Sequence(e.readSequence.Load())}
+func newRoute(current payer) (route Route) {
 	if current == nil || current.GetLifetime().Err() != nil {
 		return route
 	}
 	switch current := current.(type) {
 	case *ownTerm:
 		route.Term = current.Term
-		route.Sequence = current.GetLatestSequence()
 	case *Peer:
 		if current.recordsRefusals {
 			route.Peer = current
@@ -194,13 +187,13 @@ func (e *Elector) newRoute(current payer) Route {
 }
 
 // GetRoute returns the route without waiting. It has neither a term nor a peer while no usable payer is known.
-func (e *Elector) GetRoute() Route { return e.newRoute(e.getCurrentPayer()) }
+func (e *Elector) GetRoute() Route { return newRoute(e.getCurrentPayer()) }
 
 // WaitForRoute returns a route with a term or a peer. If there is none, this gateway claims the paying session.
 func (e *Elector) WaitForRoute(ctx context.Context) (Route, error) {
 	for {
 		current, changed := e.requestPayer()
-		route := e.newRoute(current)
+		route := newRoute(current)
 		if route.Term != nil || route.Peer != nil {
 			return route, nil
 		}

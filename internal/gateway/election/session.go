@@ -187,11 +187,7 @@ func (c *candidate) readState(ctx context.Context, session *client.Session, pref
 	default:
 	}
 	c.reportDelay(errNoQuorum)
-	state, err := c.reconciler.ReadState(ctx, session, c.reconciled, prefix...)
-	if err == nil {
-		c.readSequence.Store(uint64(state.Sequence))
-	}
-	return state, err
+	return c.reconciler.ReadState(ctx, session, c.reconciled, prefix...)
 }
 
 func (c *candidate) reconcileOutbox(ctx context.Context, state *reconcile.State) error {

@@ -48,7 +48,6 @@ func parseAttempt(request *http.Request) (attempt dispatch.Attempt, err error) {
 		return attempt, err
 	}
 	attempt.Pin, err = parsePin(request.Header)
-	attempt.NeedsPin = tokenText != "" && request.Header.Get(api.BatchSequenceHeader) != "" && attempt.Pin.Sequence == 0
 	return attempt, err
 }
 
@@ -76,12 +75,29 @@ func parsePin(header http.Header) (pin dispatch.Pin, err error) {
 // setResendHeaders gives the caller what its resend after stale needs.
 func setResendHeaders(header http.Header, stale *dispatch.StaleError) {
 	header.Set(api.FenceHeader, fmt.Sprintf("0.%d", stale.Sequence))
-	if stale.Pin.Sequence != 0 {
-		header.Set(api.BatchSequenceHeader, fmt.Sprint(stale.Pin.Sequence))
+	setPinHeaders(header, stale.Pin)
+}
+
+func setPinHeaders(header http.Header, pin dispatch.Pin) {
+	if pin.Sequence != 0 {
+		header.Set(api.BatchSequenceHeader, fmt.Sprint(pin.Sequence))
 	}
-	if stale.Pin.BusinessDay != 0 {
-		header.Set(api.BusinessDayHeader, stale.Pin.BusinessDay.String())
+	if pin.BusinessDay != 0 {
+		header.Set(api.BusinessDayHeader, pin.BusinessDay.String())
 	}
+}
+
+// adoptPin keeps the first pin of a batch whose caller keeps none, so that this gateway's own repeats keep its order.
+func (x *exchange) adoptPin(pin dispatch.Pin) (isAdopted bool) {
+	header := x.request.Header
+	isKeptByCaller := header.Get(api.FenceHeader) != "" && header.Get(api.BatchSequenceHeader) != ""
+	if !x.attempt.NeedsPin || isKeptByCaller || pin.Sequence == 0 {
+		return false
+	}
+	x.attempt.Pin = pin
+	x.attempt.NeedsPin = false
+	setPinHeaders(header, pin)
+	return true
 }
 
 // refuseStale returns 412, or a redirect for a payment without api.FenceHeader, which HTTP libraries follow by themselves.

@@ -29,7 +29,7 @@ func (x *exchange) forwardRequest(ctx context.Context) (mustRepeat bool, _ error
 	response, err := x.route.Peer.Forward(ctx, x.newForwardedRequest(ctx))
 	switch {
 	case err == nil:
-		return false, x.relayResponse(response)
+		return x.relayResponse(response)
 	case errors.Is(err, dispatch.ErrCallerRevoked):
 		return false, err
 	case !x.isRead() && !errors.Is(err, election.ErrNotDelivered):
@@ -62,16 +62,21 @@ func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
 	return forwarded
 }
 
-func (x *exchange) relayResponse(response *election.Response) error {
+func (x *exchange) relayResponse(response *election.Response) (mustRepeat bool, _ error) {
+	pin, _ := parsePin(response.Header) // setPinHeaders has written it.
+	isAdopted := x.adoptPin(pin)
+	if isAdopted {
+		return true, nil
+	}
 	maps.Copy(x.writer.Header(), response.Header)
 	isOutcome := response.Status < http.StatusMultipleChoices || response.Status == http.StatusConflict
 	deniesEffect := !isOutcome && response.Status != http.StatusGatewayTimeout
 	if x.mayHaveExecuted && deniesEffect {
 		x.writer.Header().Del("Location")
-		return fmt.Errorf("the request was interrupted, and the paying gateway has refused its repeat with status %d", response.Status)
+		return false, fmt.Errorf("the request was interrupted, and the paying gateway has refused its repeat with status %d", response.Status)
 	}
 	writeContent(x.writer, response.Status, "application/json", response.Body)
-	return nil
+	return false, nil
 }
 
 // responseBuffer holds a response until it can be authenticated.

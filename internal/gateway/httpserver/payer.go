@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,13 +71,13 @@ func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange
 	}
 	x.attempt.CheckCaller = checkCaller
 	if !current.isBatch {
-		x.attempt.NeedsPin = false
 		x.body, err = receiveBody(x.writer, x.request, maxBodySize)
 		if err != nil {
 			return err
 		}
 		return serve(ctx)
 	}
+	x.attempt.NeedsPin = x.attempt.Pin.Sequence == 0
 	body := &budgetedBody{ReadCloser: x.request.Body, ctx: ctx, budget: s.batchBytes}
 	defer body.releaseBudget()
 	x.request.Body = body
@@ -108,32 +109,27 @@ func (s *Server) routeToPayer(ctx context.Context, current *route, x *exchange) 
 		if x.route.Peer != nil {
 			mustRepeat, err = x.forwardRequest(ctx)
 		} else {
-			err = current.serveAtPayer(ctx, x)
-			mustRepeat = errors.Is(err, dispatch.ErrTermEnded) || errors.Is(err, errRouteChanged)
+			mustRepeat, err = x.runEndpoint(ctx, current.serveAtPayer)
 		}
-		if !mustRepeat || ctx.Err() != nil {
+		if !mustRepeat {
 			return err
 		}
-		if !dispatch.IsOutcomeUnknown(err) {
-			continue
-		}
-		x.mayHaveExecuted = true
-		if current.isBatch {
-			x.pinRepeats()
+		x.mayHaveExecuted = x.mayHaveExecuted || dispatch.IsOutcomeUnknown(err)
+		if ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
 }
 
-// pinRepeats keeps the order of a batch whose caller keeps no pin, while this gateway repeats it.
-func (x *exchange) pinRepeats() {
-	if x.attempt.NeedsPin || x.attempt.Pin.Sequence != 0 {
-		return
+func (x *exchange) runEndpoint(ctx context.Context, serve payerEndpoint) (mustRepeat bool, _ error) {
+	err := serve(ctx, x)
+	if stale, isStale := errors.AsType[*dispatch.StaleError](err); isStale {
+		isAdopted := x.adoptPin(stale.Pin)
+		if isAdopted {
+			return true, nil
+		}
 	}
-	x.attempt.Pin.Sequence = x.route.Sequence
-	if x.attempt.Token != dispatch.ForeignToken {
-		x.attempt.Pin.Sequence = max(x.route.Sequence, x.attempt.Token.Sequence)
-	}
-	x.request.Header.Set(api.BatchSequenceHeader, fmt.Sprint(x.attempt.Pin.Sequence))
+	return errors.Is(err, dispatch.ErrTermEnded) || errors.Is(err, errRouteChanged), err
 }
 
 // convertError returns the response for an error of a payerEndpoint.

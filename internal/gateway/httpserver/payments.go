@@ -134,6 +134,7 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 	if len(batch.Payments) == 0 {
 		return newInvalidError(errors.New("payments is empty"))
 	}
+	x.attempt.NeedsPin = x.attempt.NeedsPin && len(batch.Payments) > 1
 	submitted := &transfers{payments: batch.Payments, isBatch: true, releaseBudgets: func() {
 		releaseDecodedBytes()
 		x.releaseBody()
