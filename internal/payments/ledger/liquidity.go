@@ -59,13 +59,13 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment
 	return payment.Result{}
 }
 
-// findLiquidity answers payment.KindFindLiquidity as if member, not being the agent, had resent transfer.
+// findLiquidity executes payment.KindFindLiquidity. Its result is that of a repeat of transfer, or else empty.
 func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment.Result {
 	if s.version < versionCancellations {
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
 	result := s.admitLiquidity(newLiquidityRecord(member, transfer), false)
-	if result.Reason == payment.ReasonNotAuthorized {
+	if result.Reason != payment.ReasonDuplicateID {
 		return payment.Result{}
 	}
 	return result

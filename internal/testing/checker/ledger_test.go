@@ -77,6 +77,28 @@ func generateInstruction(random *rand.Rand, version protocol.Version, today paym
 	return instruction
 }
 
+// deriveVersion5Instruction returns the last of instructions, or a resend, cancellation, search or refusal of any transfer among them.
+func deriveVersion5Instruction(t *testing.T, random *rand.Rand, instructions [][]byte) []byte {
+	encoded := instructions[random.IntN(len(instructions))]
+	var transfer payment.Instruction
+	err := transfer.Decode(encoded)
+	if err != nil || transfer.Kind != payment.KindTransfer || transfer.Version == 1 {
+		return instructions[len(instructions)-1]
+	}
+	choice := random.IntN(5)
+	switch {
+	case choice == 0:
+		encoded, err = payment.AppendCancellation(nil, encoded, 5)
+	case choice == 1:
+		subject := payment.Subject{Kind: payment.SubjectPaymentID, Text: "p"}
+		encoded, err = payment.AppendRefusal(nil, payment.Refusal{Subject: subject, Date: transfer.Date}, 5)
+	case choice == 2 && transfer.Purpose.IsLiquidity():
+		encoded = payment.AppendFindLiquidity(nil, encoded)
+	}
+	require.NoError(t, err)
+	return encoded
+}
+
 func generateCheckpointInstruction(random *rand.Rand) []byte {
 	if random.IntN(3) == 0 {
 		return payment.AppendReadCheckpoint(nil)
@@ -92,8 +114,8 @@ func generateMotion(random *rand.Rand) []string {
 }
 
 func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
-	isReached := map[payment.Reason]bool{payment.ReasonUnknownOriginal: true}
-	for seed := range uint64(400) {
+	isReached := map[payment.Reason]bool{payment.ReasonUnknownOriginal: true, payment.ReasonAmbiguousOriginal: true}
+	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, Schedule: ledger.Schedule{ZoneRule: "<-02>2"}, BankCodes: map[string]int{"NLABNA": 1}}
 		product := ledger.New(ledger.Config{MemberCount: 2, AccountCount: 2, Rules: rules})
@@ -103,14 +125,15 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 		committee.Members = []protocol.Member{{Role: protocol.RoleVoter}, {Role: protocol.RoleVoter}}
 		committee.Version, committee.ClientKeys = protocol.Version1, []protocol.ClientKey{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}
 		epoch := application.Epoch{Version: 2, MemberCount: 2, Keys: []application.Key{{Member: 0}, {Member: 0}, {Member: 1}, {Member: 1}}}
+		var instructions [][]byte
 		upgradeSequence := 1 + random.Uint64N(60)
 		for sequence := uint64(1); sequence < 510; sequence++ {
 			if sequence == upgradeSequence {
 				committee.Version = protocol.Version2
 				product.BeginEpoch(epoch)
 			}
-			// The second half of the seeds goes on to version 4.
-			if sequence == 60+2*(seed%200) || seed >= 200 && sequence == 100+2*(seed%200) {
+			// The seeds from 200 go on to version 4, and those from 400 to version 5.
+			if sequence == 60+2*(seed%200) || seed >= 200 && sequence == 100+2*(seed%200) || seed >= 400 && sequence == 120+2*(seed%200) {
 				committee.Version++
 				epoch.Version++
 				product.BeginEpoch(epoch)
@@ -121,6 +144,10 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 				key: protocol.KeyID(random.IntN(4)), session: 1 + random.Uint64N(2),
 			}
 			instruction := generateInstruction(random, committee.Version, payment.GetDate(now))
+			if seed >= 400 {
+				instructions = append(instructions, instruction)
+				instruction = deriveVersion5Instruction(t, random, instructions)
+			}
 			if sequence >= 500 || sequence%100 == 0 {
 				instruction = generateCheckpointInstruction(rand.New(rand.NewPCG(seed, sequence)))
 			}
@@ -143,5 +170,5 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 			isReached[result.Reason] = true
 		}
 	}
-	require.Equal(t, len(isReached), int(payment.ReasonUnknownOriginal)+1)
+	require.Equal(t, len(isReached), int(payment.ReasonCancelled)+1)
 }
