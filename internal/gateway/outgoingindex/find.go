@@ -31,12 +31,32 @@ type Match struct {
 	isHolderExact, isHolderDated bool
 }
 
-// Find returns a Match for each subject, with one probe of the index for each. If refusalsAfter is 0,
-// Match.Refusals is empty. Find reads in parallel, so one call with many subjects is faster than many calls.
+// Find returns a Match for each subject. Equal subjects share one probe of the index, and one Match.Refusals, which is
+// empty if refusalsAfter is 0. Find reads in parallel, so one call with many subjects is faster than many calls.
 func (o *Outbox) Find(subjects []payment.Subject, refusalsAfter protocol.Sequence) ([]Match, error) {
 	if o.LacksSubjectKeys() {
 		return nil, errLacksSubjectKeys
 	}
+	distinctIndexes := make(map[payment.Subject]int, len(subjects))
+	distinctSubjects := make([]payment.Subject, 0, len(subjects))
+	for _, subject := range subjects {
+		if _, isListed := distinctIndexes[subject]; !isListed {
+			distinctIndexes[subject] = len(distinctSubjects)
+			distinctSubjects = append(distinctSubjects, subject)
+		}
+	}
+	distinctMatches, err := o.findDistinct(distinctSubjects, refusalsAfter)
+	if err != nil || len(distinctSubjects) == len(subjects) {
+		return distinctMatches, err
+	}
+	matches := make([]Match, len(subjects))
+	for index, subject := range subjects {
+		matches[index] = distinctMatches[distinctIndexes[subject]]
+	}
+	return matches, nil
+}
+
+func (o *Outbox) findDistinct(subjects []payment.Subject, refusalsAfter protocol.Sequence) ([]Match, error) {
 	keys := make([]string, len(subjects))
 	for index, subject := range subjects {
 		keys[index] = getSubjectKey(subject)

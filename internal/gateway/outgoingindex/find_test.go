@@ -114,6 +114,15 @@ func TestPollingDoesNotLengthenALookup(t *testing.T) {
 	readCount.Store(0)
 	requireMatch(t, o, polledSubject, 0, 1000, refusalCount)
 	require.Equal(t, readCount.Load(), 2)
+
+	// H1152: the rows of a batch that share an ID read its records once.
+	readCount.Store(0)
+	matches, err := o.Find([]payment.Subject{polledSubject, {Text: "absent"}, polledSubject}, 1)
+	require.NoError(t, err)
+	require.Equal(t, readCount.Load(), refusalCount)
+	for index, expected := range []protocol.Sequence{refusalCount, 0, refusalCount} {
+		require.Equal(t, matches[index].LatestRefusal, expected)
+	}
 }
 
 func TestExactSpellingOfAnIDPrecedesItsCleanOne(t *testing.T) {
