@@ -105,6 +105,9 @@ type viewState struct {
 	slowQuorum   slowQuorumState
 	// isLeaderFaulty is set by an invalid or equivocating proposal.
 	isLeaderFaulty bool
+	// hasEquivocationProof is set once this replica has broadcast two proposals for one sequence. An invalid proposal
+	// does not set it, because the other voters may not have received that one.
+	hasEquivocationProof bool
 }
 
 // NewEngine returns the engine of an epoch. Start or Resume must be called next.

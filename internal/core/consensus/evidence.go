@@ -8,6 +8,7 @@ import (
 // the proof and suspects the view.
 func (e *Engine) recordProposalEquivocation(first, second *protocol.Proposal) {
 	e.view.isLeaderFaulty = true
+	e.view.hasEquivocationProof = true
 	e.runtime.Broadcast(first)
 	e.runtime.Broadcast(second)
 	e.evidence.AddProof(&protocol.Equivocation{

@@ -43,7 +43,7 @@ func (e *Engine) HandleProposal(from protocol.MemberID, proposal *protocol.Propo
 	id := proposal.Block.ID()
 	isNew := func() bool {
 		if first := e.view.proposals[id.Sequence]; first != nil && id.View == e.votes.EnteredView() {
-			return first.Block.Hash != id.Hash && !e.view.isLeaderFaulty
+			return first.Block.Hash != id.Hash && !e.view.hasEquivocationProof
 		}
 		return e.isInWindow(id)
 	}
