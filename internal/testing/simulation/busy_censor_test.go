@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // newUnregisteredRequest returns a valid request of key for a session that does not exist.
@@ -47,6 +48,7 @@ func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T)
 				// With f = 1 and no epoch change, the bound is 1.42 s for the default timeout.
 				checkWait(t, request, timeout*1420/500)
 				requireEqual(s, "the view", s.GetView(), 2)
+				knownbug.ExpectFailure(t, "R271", func(t testing.TB) { checkPaymentBound(t, request) })
 			})
 		})
 	}

@@ -35,7 +35,7 @@ func TestCorrectLeaderKeepsItsViewBesideAVoterThatPausesPeriodically(t *testing.
 		s.RunFor(30 * time.Second)
 		// Origins refuse requests during the pauses, so the time until an admission depends on the client's retries.
 		request := s.SaveRequest(3, ConvergenceTimeout)
-		wait := request.SavedAt - request.Admissions[len(request.Admissions)-1].At
+		wait := request.SavedAt - request.Admissions[0].At
 		if wait > 2*time.Second {
 			s.Failf("the admitted request waited for %v, expected at most 2s", wait)
 		}

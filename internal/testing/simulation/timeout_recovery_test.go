@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // The 10 Byzantine voters stay connected and claim to vote, but let no view commit while one correct replica is down.
@@ -42,6 +43,7 @@ func TestExtendedViewAmongTenCensorsAddsOnlyItsGracePeriod(t *testing.T) {
 		request := s.Submit(0, 2)
 		s.WaitUntil("the request is saved", ConvergenceTimeout, request.IsSaved)
 		checkWait(t, request, paymentBound+extension)
+		knownbug.ExpectFailure(t, "R1201", func(t testing.TB) { checkPaymentBound(t, request) })
 		requireEqual(s, "the leader", s.GetLeader(), censors[len(censors)-1]+1)
 	})
 }
