@@ -6,7 +6,7 @@ import time
 from http.client import HTTPException
 from pathlib import Path
 from urllib.error import HTTPError
-from urllib.parse import quote, urljoin
+from urllib.parse import urljoin
 from urllib.request import Request, urlopen
 
 
@@ -15,12 +15,15 @@ def request_outcome(url: str, token: str, payment: dict[str, str]) -> dict[str, 
     request = Request(url, json.dumps(payment).encode(), {"Authorization": f"Bearer {token}"})
     try:
         with urlopen(request, timeout=15) as response:
-            return dict(json.load(response))
+            outcome = json.load(response)
+        if isinstance(outcome, dict) and outcome.get("id") == payment["id"]:
+            return outcome
     except HTTPError as error:
         if error.code == 307:  # urllib does not follow the redirect of a POST.
             return request_outcome(urljoin(url, error.headers["Location"]), token, payment)
-        if error.code < 500 and error.code != 429:
-            sys.exit(f"the request was refused with status {error.code}: {error.read().decode()}")
+        is_from_gateway = error.headers["Viewsync-Gateway-Status"] == str(error.code)
+        if is_from_gateway and error.code < 500 and error.code != 429:
+            sys.exit(f"the last attempt was refused with status {error.code}: {error.read().decode()}")
     except (OSError, HTTPException, json.JSONDecodeError) as error:
         print(f"the request failed: {error}", file=sys.stderr)
     time.sleep(0.2)
@@ -34,7 +37,7 @@ def pay_or_cancel(gateway_url: str, token: str, timeout_seconds: float, payment:
     while outcome is None and time.monotonic() < deadline:
         outcome = request_outcome(f"{gateway_url}/v1/payments", token, payment)
     while outcome is None:
-        outcome = request_outcome(f"{gateway_url}/v1/payments/{quote(payment['id'], '')}/cancellation", token, payment)
+        outcome = request_outcome(f"{gateway_url}/v1/cancellations", token, payment)
     return outcome
 
 

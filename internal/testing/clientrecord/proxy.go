@@ -27,7 +27,7 @@ const (
 	actionForward proxyAction = iota
 	// actionDropResponse delivers the request, and then fails the client's connection.
 	actionDropResponse
-	// actionHold answers 504 at once, and delivers the request later.
+	// actionHold sends an error of the proxy at once, and delivers the request later.
 	actionHold
 	// actionDuplicate forwards the request, and delivers a copy later.
 	actionDuplicate
@@ -89,7 +89,7 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		panic(http.ErrAbortHandler)
 	case actionHold:
 		p.holdRequest(exchange)
-		http.Error(writer, "the proxy timed out", http.StatusGatewayTimeout)
+		http.Error(writer, "the proxy has failed", p.drawErrorStatus())
 	case actionDuplicate:
 		p.holdRequest(exchange)
 		writeResponse(writer, p.deliverRequest(exchange))
@@ -110,6 +110,13 @@ func (p *proxy) routeRequest(exchange *Exchange) proxyAction {
 		return actionForward
 	}
 	return drawElement(p.random, faultyActions)
+}
+
+// drawErrorStatus includes statuses that would mean a refusal if a gateway had sent them.
+func (p *proxy) drawErrorStatus() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return drawElement(p.random, []int{http.StatusGatewayTimeout, http.StatusBadGateway, http.StatusRequestTimeout, http.StatusNotFound})
 }
 
 // holdRequest delivers exchange after a random delay, or at the end of the fault phase.
