@@ -65,7 +65,12 @@ func newClient(kind ClientKind, index int, proxy *proxy, random *rand.Rand) *cli
 }
 
 // run draws workloads until the fault phase ends, and then requires a settled payment through each gateway.
-func (c *client) run(ctx context.Context) error {
+// The workload at firstIndex runs first and to its end, so that a slow machine still covers every workload.
+func (c *client) run(ctx context.Context, firstIndex int) error {
+	firstContext, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	runFirstWorkload := c.kind.workloads[firstIndex%len(c.kind.workloads)]
+	runFirstWorkload(c, firstContext)
 	for c.faultPhase.Err() == nil {
 		runWorkload := drawElement(c.random, c.kind.workloads)
 		runWorkload(c, c.faultPhase)

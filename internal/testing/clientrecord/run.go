@@ -122,11 +122,14 @@ func (e *environment) runClients(ctx context.Context) error {
 	e.faultPhase = faultPhase
 	injector := faultInjector{environment: e, random: e.newRandom()}
 	var clients errgroup.Group
+	countsByKind := map[string]int{}
 	for index, kind := range e.options.Clients {
 		c := newClient(kind, index, startProxy(e, e.newRandom()), e.newRandom())
+		indexInKind := countsByKind[kind.name]
+		countsByKind[kind.name]++
 		clients.Go(func() error {
 			defer c.proxy.Close()
-			return c.run(ctx)
+			return c.run(ctx, indexInKind)
 		})
 	}
 	clients.Go(func() error {
