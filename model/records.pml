@@ -65,12 +65,12 @@ bit isRequestCopy, isRequestPinned;
 byte responseStage;
 
 /* nextSequence becomes LATE when the copy is sent, which in a batch is when the client receives the pin. */
-byte nextSequence = EARLY, copyToken;
+byte nextSequence = EARLY, copyToken, pinnedDay;
 
 /* The variables below exist only for the assertions. */
 bit isCopyFenced, isCopyHolder, wasPaid, wasCancelled, wasSecondRowPaid;
-/* A 404 fences a copy without a token for one duplicate window from absenceDay. Every other fence has no end. */
-byte absenceDay = UNDATED;
+/* Unless fenceDay is UNDATED, the tracked response fences the copy only for one duplicate window from that day. */
+byte fenceDay = UNDATED;
 
 hidden mtype headKind;
 hidden byte isHeadTracked, requestToken;
@@ -125,15 +125,17 @@ hidden byte isHeadTracked, requestToken;
 #define REPEATS_REFUSAL (isRequestPinned && (outbox.refusal.value == LATE || outbox.permanentSequence == LATE))
 #endif
 #define IS_FUTURE(current) (paymentDate != UNDATED && paymentDate > current)
-#ifdef BUG_SIGNS_FUTURE_DATE
+#if defined(BUG_SIGNS_FUTURE_DATE)
 #define REFUSES_DATE false
-#else
+#elif defined(BUG_RETRY_IGNORES_DAY)
 #define REFUSES_DATE IS_FUTURE(outbox.today)
+#else
+#define REFUSES_DATE (IS_FUTURE(outbox.today) || isRequestPinned && IS_FUTURE(pinnedDay))
 #endif
 #ifdef BUG_REFUSAL_EXPIRES_EARLY
 #define REFUSAL_RECORD datedRecord
 #else
-#define REFUSAL_RECORD (paymentDate > outbox.today -> permanentRecord : datedRecord)
+#define REFUSAL_RECORD (paymentDate == UNDATED -> permanentRecord : datedRecord)
 #endif
 #ifdef BUG_REFUSES_WITHOUT_PIN
 #define NEEDS_PIN false
@@ -173,10 +175,10 @@ inline executeInstruction(kind, isTracked) {
   :: kind == transfer && !IS_FUTURE(ledger.today) && !IS_EXPIRED(paymentDate, ledger.today) ->
     assert(!wasPaid);
     assert(!wasCancelled);
-    assert(!(isTracked && isCopyFenced && !IS_EXPIRED(absenceDay, ledger.today)));
+    assert(!(isTracked && isCopyFenced && !IS_EXPIRED(fenceDay, ledger.today)));
     assert(!wasSecondRowPaid);
     wasPaid = true;
-    isCopyHolder = isTracked && !IS_EXPIRED(absenceDay, ledger.today);
+    isCopyHolder = isTracked && !IS_EXPIRED(fenceDay, ledger.today);
     setEntry(ledger.holder, transfer, (paymentDate == UNDATED -> UNDATED : ledger.today))
   :: kind == cancellation && !IS_FUTURE(ledger.today) && !IS_EXPIRED(paymentDate, ledger.today) ->
     assert(!wasPaid);
@@ -187,7 +189,7 @@ inline executeInstruction(kind, isTracked) {
     setEntry(ledger.holder, cancellation, (paymentDate == UNDATED -> UNDATED : ledger.today))
 #endif
   :: kind == statusChange ->
-    assert(!(isTracked && isCopyFenced));
+    assert(!(isTracked && isCopyFenced && !IS_EXPIRED(fenceDay, ledger.today)));
     isCopyFenced = isCopyFenced || !isTracked && responseStage == RECORD_COMMITTED
   :: kind == secondRow -> wasSecondRowPaid = true
 #ifdef BUG_FINDS_FIRST_RECORD
@@ -247,7 +249,7 @@ inline enqueueRecord(kind) {
   :: SCENARIO != BATCH && nextSequence == LATE && responseStage == UNSTARTED && !isCopyFenced && (kind == absenceRecord || !isRequestCopy) ->
     queue ! kind, true;
     responseStage = RECORD_QUEUED;
-    absenceDay = (kind == absenceRecord && copyToken == ABSENT -> ledger.today : UNDATED)
+    fenceDay = (copyToken == ABSENT && (kind == absenceRecord || SCENARIO == STATUS || IS_FUTURE(outbox.today)) -> ledger.today : UNDATED)
 #ifdef BUG_REUSES_RECORD
   :: nextSequence == LATE && outbox.permanentSequence != NONE -> responseStage = RECORD_COMMITTED
 #endif
@@ -265,7 +267,7 @@ inline acceptRequest() {
   if
   :: verdict == stale
   :: verdict == statusChange ->
-    enqueueRecord(permanentRecord);
+    enqueueRecord(datedRecord);
     queue ! statusChange, isRequestCopy
   :: verdict == transfer || verdict == cancellation ->
     queue ! verdict, isRequestCopy;
@@ -338,6 +340,7 @@ inline beginTerm(isReleased) {
 
 inline sendCopy() {
   nextSequence = LATE;
+  pinnedDay = (SCENARIO == BATCH -> outbox.today : 0);
   if
   :: copyToken = EARLY
   :: SCENARIO != BATCH -> copyToken = NONE

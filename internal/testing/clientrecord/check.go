@@ -3,7 +3,6 @@ package clientrecord
 import (
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 	"time"
 )
@@ -27,7 +26,7 @@ type checker struct {
 	executionsByContent  map[contentKey]*Entry
 	attemptsByContent    map[contentKey][]*attempt
 	attemptsByIdentifier map[string][]*attempt
-	absencesByIdentifier map[string][]*Exchange
+	absencesByIdentifier map[string][]fence
 	// dayProofTimes has for each day the earliest time at which a response showed that it had begun, and dayOpenTimes
 	// the latest time at which it cannot have closed yet.
 	dayProofTimes, dayOpenTimes map[int]time.Duration
@@ -71,10 +70,10 @@ func (c *checker) buildIndexes() {
 			c.attemptsByIdentifier[identifier] = append(c.attemptsByIdentifier[identifier], current)
 		}
 	}
-	c.absencesByIdentifier = map[string][]*Exchange{}
+	c.absencesByIdentifier = map[string][]fence{}
 	for _, current := range c.lookups {
 		if current.isFinalAbsence {
-			c.absencesByIdentifier[current.identifier] = append(c.absencesByIdentifier[current.identifier], current.Exchange)
+			c.absencesByIdentifier[current.identifier] = append(c.absencesByIdentifier[current.identifier], fence{Exchange: current.Exchange})
 		}
 	}
 	c.executionsByContent = map[contentKey]*Entry{}
@@ -138,20 +137,28 @@ func (c *checker) isHeld(entry *Entry, day int) bool {
 	return entry.Date == "" || day <= parseDay(entry.BusinessDay)+c.WindowDays
 }
 
-// isFenced reports whether the response to fence promises that request has no effect from then on. Without a fencing
-// token, that promise needs every gateway to be upgraded.
-func (c *checker) isFenced(request, fence *Exchange) bool {
-	isCovered := request.hasFencingToken() || fence.DeliveryTime >= c.UpgradeTime
-	return isCovered && request.SendTime < fence.SendTime
+// fence is an exchange whose response promises that earlier requests have no effect from then on.
+type fence struct {
+	*Exchange
+	// isPermanent means that the promise outlasts the duplicate window, even for a request without a fencing token.
+	isPermanent bool
 }
 
-// forbidsExecution reports whether the 404 or 409 of fence promises that request did not cause entry.
-func (c *checker) forbidsExecution(fence, request *Exchange, entry *Entry) bool {
-	// A 404 fences a request without a token for one duplicate window.
-	isLimited := fence.Status == http.StatusNotFound && !request.hasFencingToken()
-	if isLimited && parseDay(entry.BusinessDay) > c.getEarliestDay(fence.DeliveryTime)+c.WindowDays {
+// isFenced reports whether later promises that request has no effect on day. Without a fencing token, that promise
+// needs every gateway to be upgraded.
+func (c *checker) isFenced(request *Exchange, later fence, day int) bool {
+	if request.SendTime >= later.SendTime {
 		return false
 	}
-	// A response from after the expiry of entry says nothing about entry.
-	return c.isFenced(request, fence) && c.isHeld(entry, c.getLatestDay(fence.ResponseTime))
+	if request.hasFencingToken() {
+		return true
+	}
+	isRecordHeld := later.isPermanent || day <= c.getEarliestDay(later.DeliveryTime)+c.WindowDays
+	return isRecordHeld && later.DeliveryTime >= c.UpgradeTime
+}
+
+// forbidsExecution reports whether the 404 or 409 of later promises that request did not cause entry. A response from
+// after the expiry of entry says nothing about entry.
+func (c *checker) forbidsExecution(later fence, request *Exchange, entry *Entry) bool {
+	return c.isFenced(request, later, parseDay(entry.BusinessDay)) && c.isHeld(entry, c.getLatestDay(later.ResponseTime))
 }

@@ -91,11 +91,13 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 			s.deliverRequest(held, http.StatusOK, s.settlePayment(row))
 		}
 	}
-	readAfterLateChange := func(readStatus string) func(*script) {
+	readAfterLateChange := func(readStatus string, dayCount int) func(*script) {
 		return func(s *script) {
 			held := s.sendRequest(http.MethodPut, "/v1/accounts/x/status", Outcome{Status: "open"})
 			s.deliverRequest(s.sendRequest(http.MethodPut, "/v1/accounts/x/status", Outcome{Status: "blocked"}), http.StatusOK, nil)
+			s.advanceDays(dayCount)
 			s.deliverRequest(held, 0, nil)
+			s.completePayment(row) // Its business day bounds that of the late change.
 			s.deliverRequest(s.sendRequest(http.MethodGet, "/v1/accounts/x", nil), http.StatusOK, Outcome{Status: readStatus})
 		}
 	}
@@ -124,8 +126,9 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 			s.deliverRequest(s.sendRequest(http.MethodPost, "/v1/cancellations", row), http.StatusOK, Entry{row, cancelled})
 			s.completePayment(row)
 		}},
-		{"ignored late status change", "", readAfterLateChange("blocked")},
-		{"executed late status change", PromiseStatusOrder, readAfterLateChange("open")},
+		{"ignored late status change", "", readAfterLateChange("blocked", 1)},
+		{"executed late status change", PromiseStatusOrder, readAfterLateChange("open", windowDays)},
+		{"executed late status change after the window", "", readAfterLateChange("open", windowDays+1)},
 		{"second execution", PromiseExecutedOnce, func(s *script) {
 			s.settlePayment(row)
 			s.completePayment(row)

@@ -234,10 +234,10 @@ func (c *checker) checkFinalAbsences() {
 // checkFinalRefusals includes the 404s of a refused payment, because the two kinds together may fence every attempt.
 func (c *checker) checkFinalRefusals() {
 	for _, attempts := range c.attemptsByContent {
-		var refusals []*Exchange
+		var refusals []fence
 		for _, current := range attempts {
 			if current.isRefusal() {
-				refusals = append(refusals, current.Exchange)
+				refusals = append(refusals, fence{Exchange: current.Exchange, isPermanent: current.outcome.Reason != reasonFutureDate})
 			}
 		}
 		if len(refusals) > 0 {
@@ -246,21 +246,21 @@ func (c *checker) checkFinalRefusals() {
 	}
 }
 
-func (c *checker) listAbsences(row Payment) []*Exchange {
+func (c *checker) listAbsences(row Payment) []fence {
 	return slices.Concat(c.absencesByIdentifier[row.ID], c.absencesByIdentifier[row.UETR])
 }
 
 // checkLateCopies requires that the payment of attempts executed only if an attempt was free of all fences. A payment
 // that satisfies this counts as a case only if a request for it was delivered after a fence that it preceded.
-func (c *checker) checkLateCopies(attempts []*attempt, fences []*Exchange) {
+func (c *checker) checkLateCopies(attempts []*attempt, fences []fence) {
 	entry := c.executionsByContent[attempts[0].payment.getContentKey()]
 	holds := entry == nil || len(fences) == 0
 	hasLateCopy := false
 	for _, current := range attempts {
-		isLate := func(fence *Exchange) bool {
-			return current.SendTime < fence.SendTime && current.DeliveryTime > fence.ResponseTime
+		isLate := func(later fence) bool {
+			return current.SendTime < later.SendTime && current.DeliveryTime > later.ResponseTime
 		}
-		forbidsEntry := func(fence *Exchange) bool { return c.forbidsExecution(fence, current.Exchange, entry) }
+		forbidsEntry := func(later fence) bool { return c.forbidsExecution(later, current.Exchange, entry) }
 		hasLateCopy = hasLateCopy || slices.ContainsFunc(fences, isLate)
 		holds = holds || current.mayHaveExecuted() && !slices.ContainsFunc(fences, forbidsEntry)
 	}
@@ -334,7 +334,7 @@ func (c *checker) listVisibleChanges(read *statusAccess, changes []*statusAccess
 		}
 		isReplaced := slices.ContainsFunc(acknowledged, func(later *statusAccess) bool {
 			hadCompleted := change.Status == http.StatusOK && change.ResponseTime < later.SendTime
-			return hadCompleted || c.isFenced(change.Exchange, later.Exchange)
+			return hadCompleted || c.isFenced(change.Exchange, fence{Exchange: later.Exchange}, c.getLatestDay(change.ResponseTime))
 		})
 		if !isReplaced {
 			visible = append(visible, change)
