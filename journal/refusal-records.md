@@ -37,9 +37,10 @@ caller tells them apart, and a redirect is the round trip that HTTP libraries ma
 | A batch in several segments | Reserves all rows first | The record of its own first segment made a later one stale, at every resend |
 | The floor after a takeover | Inherited through the claim's announcement | With the own claim as the floor, gateways that cannot reach each other [refuse each other's tokens for ever](bugs/h60-fencing-tokens-behind-a-load-balancer.md) |
 | How long a 404 is kept | One duplicate window | For ever is 43 GB a day at the rate limit, by estimate |
+| How long a future date's refusal and a status change are kept | One duplicate window | The first version kept them for ever. One such record made the rebuild of a lost outbox need its block, even for a member whose payments are all dated |
 | When a batch gets its sequence | Only if a row may be refused | Always would upload every batch twice |
 
-The rejected options were argued, or refuted by the model. None was built.
+The other rejected options were argued, or refuted by the model, and not built.
 
 **A wrong guess.** After a takeover, a gateway repeats a batch whose caller keeps no sequence. The first version gave it the latest block that the gateway knew, on the argument that
 repeating a refusal is always safe. It moves no money, but it is a false response: a standby's block could precede the refusal of an earlier submission, and `future_date` came back a week after
@@ -66,4 +67,4 @@ The gateway's CPU time for each payment did not rise. These runs of 5 s alternat
 
 - A 404 stores a record where it used to order a read. A 409 for a future date or a dated duplicate takes two ordered requests.
 - A caller without a token that pays after a 404 takes one redirect. Its second status change needs the header.
-- Without a token, a copy that is held for longer than a duplicate window passes a 404. Only a cancellation stops it.
+- Without a token, a copy that is held for longer than a duplicate window passes a 404, a `future_date` or a status change. Only a cancellation stops a payment for good.

@@ -52,7 +52,7 @@ func TestSecondStatusChangeNeedsAFencingToken(t *testing.T) {
 		callEndpoint[api.Account](gateway, http.MethodPut, path, api.AccountStatusRequest{Status: "blocked"}, http.StatusOK)
 		gateway.stop()
 		cluster.removeOutbox()
-		cluster.advanceDays(windowDays + 1)
+		cluster.advanceDays(windowDays)
 		for _, receiver := range []*caller{cluster.startPayer(), cluster.startStandby(1)} {
 			gateway = receiver
 			for _, spelling := range []string{path, strings.ToLower(path)} {

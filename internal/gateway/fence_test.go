@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -33,7 +34,9 @@ func (c *caller) requireRedirect(target string, body any) (location string) {
 	c.t.Helper()
 	status, header := c.postOnce(target, "", body)
 	require.Equal(c.t, status, http.StatusTemporaryRedirect)
-	return header.Get("Location")
+	resolved, err := (&url.URL{Path: target}).Parse(header.Get("Location"))
+	require.NoError(c.t, err)
+	return resolved.String()
 }
 
 func (c *caller) requireStaleToken(token string, submitted api.Payment) (nextToken string) {

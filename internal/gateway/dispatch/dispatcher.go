@@ -137,7 +137,7 @@ func (d *dispatcher) listInstructions(operations []*operation) [][]byte {
 		if current.mayExecute() {
 			instructions[index] = current.data
 		} else {
-			instructions[index] = d.encodeRowRefusal(current.Row, current.reason)
+			instructions[index] = d.encodeRefusal(current.getRefusal())
 		}
 	}
 	return instructions

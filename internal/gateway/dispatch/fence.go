@@ -40,7 +40,7 @@ func (f Floor) Advance(cutoff payment.Date, sequence protocol.Sequence) Floor {
 type Pin struct {
 	// Sequence, unless it is 0, makes the term repeat each refusal of a row that was recorded after that block.
 	Sequence protocol.Sequence
-	// BusinessDay, unless it is 0, refuses any later date. A payer of v0.4.0 reads no records, and relies on it.
+	// BusinessDay, unless it is 0, refuses any later date. The record of such a row may expire before the row does.
 	BusinessDay payment.Date
 }
 

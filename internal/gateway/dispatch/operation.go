@@ -39,6 +39,8 @@ type operation struct {
 	// reason, unless it is ReasonNone, refuses the transfer. Its refusal record is signed instead, unless isPermanent is set.
 	reason      payment.Reason
 	isPermanent bool
+	// isRefusedByPin means that the cause of reason has ended, so that it applies only to this batch.
+	isRefusedByPin bool
 	// holder is the outbox's record of the same transfer, or nil.
 	holder *outgoingindex.Record
 	// earlierRow is the operation of the same group that was in flight with one of the subjects, or nil.
@@ -76,16 +78,28 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 		o.reason = payment.ReasonDuplicateID
 		o.isPermanent = history.isIDHeld && GetPartition(history.holder) == 0
 	case o.reason != payment.ReasonNone:
-	case o.date > current.today, pinnedDay != 0 && o.date > pinnedDay:
+	case o.date > current.today:
 		o.reason = payment.ReasonFutureDate
-	default:
+	case pinnedDay != 0 && o.date > pinnedDay:
+		o.reason = payment.ReasonFutureDate
+		o.isRefusedByPin = true
+	case history.pinnedRefusal != payment.ReasonNone:
 		o.reason = history.pinnedRefusal
+		o.isRefusedByPin = true
 	}
 	// The transfer may have executed before its identifier expired, so it must not be reported as rejected.
 	if o.reason != payment.ReasonNone && o.hasExpired(current.floor.Cutoff) {
 		o.reason = payment.ReasonExpiredDate
 	}
 	o.isPermanent = o.isPermanent || o.reason == payment.ReasonExpiredDate
+}
+
+// getRefusal returns the record of a refused operation. Other batches repeat only a record that has a reason.
+func (o *operation) getRefusal() payment.Refusal {
+	if o.isRefusedByPin {
+		return o.newRefusal(payment.ReasonNone)
+	}
+	return o.newRefusal(o.reason)
 }
 
 // takeOutcome returns the outcome of the resolved operation for the request that added requester.
@@ -102,12 +116,18 @@ func (o *operation) takeOutcome(requester *group) Outcome {
 	if o.earlierRow != nil && o.matchesRecord(o.earlierRow.record) {
 		return o.getOutcome(o.earlierRow.record, false)
 	}
-	// The ledger refuses a record only for the date that it shares with the row.
-	if result := decodeResult(o.record); !result.IsRecorded() {
+	// The ledger refuses a record only for an expired date. That is the date of the row, unless the row's is in the future.
+	if !o.isRecorded() && DecodeTransfer(o.record).Date == o.date {
 		return o.getOutcome(o.record, false)
 	}
 	// A record that another request has ordered may be older than this request.
-	return Outcome{State: StateRefused, Reason: o.reason, isRecorded: o.group == requester}
+	return Outcome{State: StateRefused, Reason: o.reason, isRecorded: o.isRecorded() && o.group == requester}
+}
+
+// isRecorded reports whether the ledger has stored what was signed for the resolved operation.
+func (o *operation) isRecorded() bool {
+	result := decodeResult(o.record)
+	return result.IsRecorded()
 }
 
 func listRows(operations []*operation) []*Row {

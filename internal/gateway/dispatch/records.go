@@ -18,21 +18,19 @@ func (o *operation) getMaxSize() int {
 	return len(o.data)
 }
 
+// encodeRefusal replaces a future date, which the ledger would refuse, by the current business day.
 func (t *Term) encodeRefusal(refusal payment.Refusal) []byte {
+	refusal.Date = min(refusal.Date, t.calendar.Load().today)
 	encoded, _ := payment.AppendRefusal(nil, refusal, uint8(t.config.GetVersion())) // The subject has been validated.
 	return encoded
 }
 
 func newRecordRow(refusal []byte) Row { return Row{data: refusal, kind: payment.KindRefusal} }
 
-// encodeRowRefusal returns a record that is kept for as long as row could execute. The ledger accepts no future date,
-// so the record of a row with one is undated.
-func (t *Term) encodeRowRefusal(row *Row, reason payment.Reason) []byte {
-	refusal := payment.Refusal{Subject: row.subjects[0], Reason: reason, Digest: row.getDigest()}
-	if row.date <= t.calendar.Load().today {
-		refusal.Date = row.date
-	}
-	return t.encodeRefusal(refusal)
+// newRefusal returns a record that is undated only if the row is, because the rebuild of an outbox needs the block of an
+// undated record for ever. It is kept while the row could execute, unless that has a future date; see Pin.BusinessDay.
+func (r *Row) newRefusal(reason payment.Reason) payment.Refusal {
+	return payment.Refusal{Subject: r.subjects[0], Reason: reason, Digest: r.getDigest(), Date: r.date}
 }
 
 // FinalizeRefusals ensures that no earlier request executes a row whose outcome is a refusal. A row that another
@@ -40,7 +38,7 @@ func (t *Term) encodeRowRefusal(row *Row, reason payment.Reason) []byte {
 func (t *Term) FinalizeRefusals(ctx context.Context, rows []Row, outcomes []Outcome) error {
 	var refusedIndexes []int
 	var subjects []payment.Subject
-	var missingRecords []Row
+	var unrecorded []payment.Refusal
 	for index := range outcomes {
 		outcome := &outcomes[index]
 		if outcome.State != StateRefused || outcome.isPermanent {
@@ -49,17 +47,14 @@ func (t *Term) FinalizeRefusals(ctx context.Context, rows []Row, outcomes []Outc
 		refusedIndexes = append(refusedIndexes, index)
 		subjects = append(subjects, rows[index].subjects[0])
 		if !outcome.isRecorded {
-			missingRecords = append(missingRecords, newRecordRow(t.encodeRowRefusal(&rows[index], outcome.Reason)))
+			unrecorded = append(unrecorded, rows[index].newRefusal(outcome.Reason))
 		}
 	}
 	if len(subjects) == 0 {
 		return nil
 	}
-	// If the ledger refuses the date of a record, it refuses that of its row for ever.
-	if len(missingRecords) > 0 {
-		if _, err := t.orderFirst(ctx, missingRecords...); err != nil {
-			return err
-		}
+	if err := t.orderRecords(ctx, unrecorded); err != nil {
+		return err
 	}
 	holders, err := t.waitForHolders(ctx, subjects, subjectStatus.isPending)
 	if err != nil {
@@ -92,23 +87,40 @@ func listPositions(outcomes []Outcome) map[payment.Execution]bool {
 
 // orderLookupRecords commits, for each subject, a record that is kept for one duplicate window.
 func (t *Term) orderLookupRecords(ctx context.Context, subjects []payment.Subject) error {
-	for {
-		today := t.calendar.Load().today
-		rows := make([]Row, len(subjects))
-		for index, subject := range subjects {
-			rows[index] = newRecordRow(t.encodeRefusal(payment.Refusal{Subject: subject, Date: today}))
+	refusals := make([]payment.Refusal, len(subjects))
+	for index, subject := range subjects {
+		refusals[index] = payment.Refusal{Subject: subject, Date: payment.CurrentDay}
+	}
+	return t.orderRecords(ctx, refusals)
+}
+
+// orderRecords commits refusals. The ledger refuses a date that has left the window, so it repeats those with the current one.
+func (t *Term) orderRecords(ctx context.Context, refusals []payment.Refusal) error {
+	if err := t.waitForSignal(ctx, t.ready); err != nil {
+		return err
+	}
+	for len(refusals) > 0 {
+		rows := make([]Row, len(refusals))
+		for index, refusal := range refusals {
+			rows[index] = newRecordRow(t.encodeRefusal(refusal))
 		}
 		operations, err := t.orderFirst(ctx, rows...)
 		if err != nil {
 			return err
 		}
-		// The cutoff only rises, so the ledger has stored all records if it has stored the last.
-		last := decodeResult(operations[len(operations)-1].record)
-		if last.IsRecorded() {
-			return nil
+		var unrecorded []payment.Refusal
+		for index, refusal := range refusals {
+			if !operations[index].isRecorded() {
+				refusal.Date = payment.CurrentDay
+				unrecorded = append(unrecorded, refusal)
+			}
 		}
-		if err := t.Confirm(ctx); err != nil {
-			return err
+		if len(unrecorded) > 0 {
+			if err := t.Confirm(ctx); err != nil {
+				return err
+			}
 		}
+		refusals = unrecorded
 	}
+	return nil
 }

@@ -62,8 +62,12 @@ func (t *Term) ChangeStatus(ctx context.Context, instruction []byte, attempt *At
 	if err := decoded.Decode(instruction); err != nil {
 		return Outcome{}, err
 	}
+	// The ledger would refuse a record with an outdated day, and still execute the change.
+	if err := t.Confirm(ctx); err != nil {
+		return Outcome{}, err
+	}
 	account := payment.Subject{Kind: payment.SubjectAccount, Text: payment.NormalizeAccountID(string(decoded.Account))}
-	record := newRecordRow(t.encodeRefusal(payment.Refusal{Subject: account}))
+	record := newRecordRow(t.encodeRefusal(payment.Refusal{Subject: account, Date: payment.CurrentDay}))
 	record.subjects = []payment.Subject{account}
 	outcomes, err := t.Submit(ctx, []Row{record, NewRow(instruction)}, attempt)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 
@@ -110,7 +111,8 @@ func (x *exchange) refuseStale(stale *dispatch.StaleError) error {
 	}
 	parameters := x.request.URL.Query()
 	parameters.Set(fenceParameter, fmt.Sprint(stale.Sequence))
-	location := x.request.URL.Path + "?" + parameters.Encode()
+	// A relative reference keeps a prefix that a proxy has removed from the path.
+	location := path.Base(x.request.URL.Path) + "?" + parameters.Encode()
 	x.writer.Header().Set("Location", location)
 	return newError(http.StatusTemporaryRedirect, api.CodeStaleFence, fmt.Sprintf("%s to %s, as curl --location does", message, location))
 }

@@ -44,7 +44,7 @@ func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
 	remaining := min(time.Until(deadline), maxTimeout)
 	forwarded := &election.Request{
 		Method:      x.request.Method,
-		Target:      x.request.URL.Path + "?" + x.request.URL.RawQuery,
+		Target:      x.request.URL.Path + "?" + x.request.URL.Query().Encode(),
 		Timeout:     remaining - min(remaining/10, maxForwardMargin),
 		Header:      x.request.Header,
 		Body:        x.body,

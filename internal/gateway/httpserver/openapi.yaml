@@ -684,9 +684,9 @@ components:
       headers:
         Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
         Location:
-          description: The same path and query, with the parameter fence.
+          description: A relative reference to the same path and query, with the parameter fence.
           required: true
-          schema: {type: string, example: "/v1/payments?fence=57"}
+          schema: {type: string, example: "payments?fence=57"}
         Viewsync-Fence: {$ref: "#/components/headers/Fence"}
       content:
         application/json:
