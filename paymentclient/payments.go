@@ -80,7 +80,7 @@ func (c *Client) PayBatch(ctx context.Context, transfers []payment.Transfer) ([]
 func (c *Client) sendTransfers(ctx context.Context, request *api.Request, payments ...api.Payment) error {
 	sendLookup := func(lookup *api.Request) error { return c.sendRequest(ctx, lookup) }
 	for index := range payments {
-		if err := api.CheckPaymentID(payments[index].ID, sendLookup); err != nil {
+		if err := api.CheckPaymentID(&payments[index], sendLookup); err != nil {
 			_, isInvalid := errors.AsType[*payment.FieldError](err)
 			return classifyFailure(fmt.Errorf("transfer %d: %w", index, err), !isInvalid && api.IsRetryable(err))
 		}

@@ -28,7 +28,7 @@ func (o *transferOptions) addFlags(command *cobra.Command) *cobra.Command {
 // printOutcome submits or cancels the transfer, and prints its outcome.
 func (o *transferOptions) printOutcome(command *cobra.Command) error {
 	sendLookup := func(lookup *api.Request) error { return o.sendRequest(command.Context(), lookup) }
-	if err := api.CheckPaymentID(o.transfer.ID, sendLookup); err != nil {
+	if err := api.CheckPaymentID(&o.transfer, sendLookup); err != nil {
 		return err
 	}
 	if o.isCancellation {

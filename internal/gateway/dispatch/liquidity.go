@@ -14,20 +14,32 @@ func (t *Term) findOutcomesOfOtherAgents(ctx context.Context, rows []Row, outcom
 		if outcomes[index].Reason != payment.ReasonDuplicateID || !rows[index].isLiquidity {
 			continue
 		}
-		// The row may have become a cancellation.
-		transfer, err := payment.AppendTransfer(nil, DecodeTransfer(&outgoingindex.Record{Instruction: rows[index].data}))
+		repeat, err := t.FindLiquidityRepeat(ctx, &rows[index])
 		if err != nil {
 			return err
 		}
-		// Before protocol version 5 the read is malformed, and finds nothing.
-		reads, err := t.Read(ctx, &Attempt{}, payment.AppendFindLiquidity(nil, transfer))
-		if err != nil {
-			return err
-		}
-		repeat := &outgoingindex.Record{Instruction: transfer, Result: reads[0].Record.Result}
-		if result := decodeResult(repeat); result.GetFirstOutcome().Sequence != 0 {
+		if repeat != nil {
 			outcomes[index] = rows[index].getOutcome(repeat, false)
 		}
 	}
 	return nil
+}
+
+// FindLiquidityRepeat returns the record that a resend of row would get, if the ledger holds row as a funding or
+// defunding of any agent. It returns nil otherwise, and always before protocol version 5, which lacks the read.
+func (t *Term) FindLiquidityRepeat(ctx context.Context, row *Row) (*outgoingindex.Record, error) {
+	// The row may have become a cancellation.
+	transfer, err := payment.AppendTransfer(nil, DecodeTransfer(&outgoingindex.Record{Instruction: row.data}))
+	if err != nil {
+		return nil, err
+	}
+	reads, err := t.Read(ctx, &Attempt{}, payment.AppendFindLiquidity(nil, transfer))
+	if err != nil {
+		return nil, err
+	}
+	repeat := &outgoingindex.Record{Instruction: transfer, Result: reads[0].Record.Result}
+	if result := decodeResult(repeat); result.GetFirstOutcome().Sequence == 0 {
+		return nil, nil
+	}
+	return repeat, nil
 }

@@ -169,8 +169,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 // checkNewIDs applies payment.ValidateNewPaymentID to each ID, unless an earlier release has saved it in exactly that spelling.
 func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transfers) error {
 	for index := range submitted.payments {
-		paymentID := submitted.payments[index].ID
-		violation := payment.ValidateNewPaymentID(paymentID)
+		violation := payment.ValidateNewPaymentID(submitted.payments[index].ID)
 		if violation == nil {
 			continue
 		}
@@ -178,16 +177,36 @@ func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transf
 		if err != nil {
 			return err
 		}
-		holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
+		isSaved, err := submitted.isSavedExactly(ctx, term, index)
 		if err != nil {
 			return err
 		}
-		if holders[0] == nil || dispatch.DecodeTransfer(holders[0]).ID != paymentID {
-			// A superseded term may lack the payment.
-			return cmp.Or(term.Confirm(ctx), submitted.newRowError(index, violation))
+		if isSaved {
+			continue
 		}
+		if submitted.payments[index].IsLiquidity() {
+			violation = fmt.Errorf("%w; if another agent may have sent this transfer, find it in an export, since another spelling would execute it again", violation)
+		}
+		// A superseded term may lack the payment.
+		return cmp.Or(term.Confirm(ctx), submitted.newRowError(index, violation))
 	}
 	return nil
+}
+
+// isSavedExactly reports whether the ID of the row at index is saved in exactly that spelling: by the member or, for a
+// funding or defunding, by any agent.
+func (t *transfers) isSavedExactly(ctx context.Context, term *dispatch.Term, index int) (bool, error) {
+	paymentID := t.payments[index].ID
+	holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
+	if err != nil {
+		return false, err
+	}
+	isInOutbox := holders[0] != nil && dispatch.DecodeTransfer(holders[0]).ID == paymentID
+	if isInOutbox || !t.payments[index].IsLiquidity() {
+		return isInOutbox, nil
+	}
+	repeat, err := term.FindLiquidityRepeat(ctx, &t.rows[index])
+	return repeat != nil, err
 }
 
 func (s *Server) dispatchTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]dispatch.Outcome, error) {

@@ -25,8 +25,13 @@ func FindExactID(paymentID string, send func(*Request) error) (*OrderedPayment, 
 }
 
 // CheckPaymentID applies payment.ValidateNewPaymentID to an ID that is not saved, as a v0.4.0 gateway does not.
-// If the token allows no lookup, it leaves the decision to the gateway.
-func CheckPaymentID(paymentID string, send func(*Request) error) error {
+// It leaves the decision to the gateway if the token allows no lookup, and for a funding or defunding, which
+// another agent may have saved.
+func CheckPaymentID(submitted *Payment, send func(*Request) error) error {
+	paymentID := submitted.ID
+	if submitted.IsLiquidity() {
+		return payment.ValidatePaymentID(paymentID)
+	}
 	idError := payment.ValidateNewPaymentID(paymentID)
 	if idError == nil || payment.ValidatePaymentID(paymentID) != nil {
 		return idError
