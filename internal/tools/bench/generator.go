@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/execution"
+	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/protocol"
@@ -67,7 +67,7 @@ func Start(ctx context.Context, options Options) (*Generator, error) {
 		return nil, err
 	}
 	g := &Generator{options: options, isHandedOver: make([]atomic.Bool, len(cluster.Replicas))}
-	if err := g.planStreams(cluster); err != nil {
+	if err := g.planStreams(ctx, cluster); err != nil {
 		return nil, err
 	}
 	if err = g.openStreams(ctx); err == nil {
@@ -92,26 +92,16 @@ func (g *Generator) getMemberDirectory(member int) string {
 	return config.GetReplicaPath(g.options.Directory, member)
 }
 
-// loadLatestCommittee returns the latest epoch that any member's directory knows. A removed member's directory
-// may be outdated or deleted.
-func (g *Generator) loadLatestCommittee(cluster *config.Cluster) (*protocol.Committee, error) {
-	latest := cluster.GetEpochs().Latest()
-	for member := range cluster.Replicas {
-		known, err := config.LoadClusterIn(g.getMemberDirectory(member))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		if committee := known.GetEpochs().Latest(); committee.Epoch > latest.Epoch {
-			latest = committee
-		}
+// fetchCommittee asks the replicas for the current epoch, which the files of a directory may lack.
+func fetchCommittee(ctx context.Context, cluster *config.Cluster) *protocol.Committee {
+	epochs, err := bootstrap.FetchEpochs(ctx, cluster, "", func(*protocol.Epochs) bool { return false })
+	if err != nil {
+		return cluster.GetEpochs().Latest() // The replicas may still be starting; openStreams waits for them.
 	}
-	return latest, nil
+	return epochs.Latest()
 }
 
-func (g *Generator) planStreams(cluster *config.Cluster) error {
+func (g *Generator) planStreams(ctx context.Context, cluster *config.Cluster) error {
 	rules, err := ledgerconfig.GetRules(cluster)
 	if err != nil {
 		return err
@@ -128,10 +118,7 @@ func (g *Generator) planStreams(cluster *config.Cluster) error {
 	if err != nil {
 		return err
 	}
-	committee, err := g.loadLatestCommittee(cluster)
-	if err != nil {
-		return err
-	}
+	committee := fetchCommittee(ctx, cluster)
 	canSend := make([]bool, len(cluster.Replicas))
 	for member := range canSend {
 		isActive := committee.IsActive(protocol.MemberID(member))
