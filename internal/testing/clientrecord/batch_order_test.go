@@ -2,6 +2,7 @@ package clientrecord
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,22 +11,59 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-func TestBatchRetryRepeatsADuplicateAfterItsHolderHasExpired(t *testing.T) {
-	t.Parallel()
-	e := newEnvironment(Options{
-		Directory: t.TempDir(), Binary: getBinary(t), ReleaseBinary: getReleaseBinary(t),
-		Builds: Builds{ReleasedReplicaCount: 1, ReleasedGatewayCount: 1},
-	})
+// startClientWithoutFaults returns a FenceClient of a new deployment, and a context that bounds its requests.
+func startClientWithoutFaults(t *testing.T, options Options) (context.Context, *client) {
+	options.Directory = t.TempDir()
+	options.Binary = getBinary(t)
+	e := newEnvironment(options)
 	t.Cleanup(func() { require.NoError(t, e.deployment.Close()) })
 	ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
-	defer cancel()
+	t.Cleanup(cancel)
 	require.NoError(t, e.startDeployment(ctx))
 	faultPhase, endFaultPhase := context.WithCancel(ctx)
 	endFaultPhase()
 	e.faultPhase = faultPhase
 	c := newClient(FenceClient, 0, startProxy(e, e.newRandom()), e.newRandom())
-	defer c.proxy.Close()
+	t.Cleanup(c.proxy.Close)
+	return ctx, c
+}
 
+func newBatchRequest(rows ...Payment) *apiRequest {
+	request := newRequest(http.MethodPost, "/v1/payment-batches", map[string]any{"payments": rows})
+	request.header.Set(batchSequenceHeader, "0")
+	return request
+}
+
+func TestNewSubmissionOfABatchIgnoresTheRefusalOfALateCopy(t *testing.T) {
+	t.Parallel()
+	ctx, c := startClientWithoutFaults(t, Options{})
+	var rows []Payment
+	var first *apiRequest
+	require.WaitUntil(t, progressTimeout, "a batch arrives before the date of its first row", func() bool {
+		rows = []Payment{c.newPayment(c.getDate(1)), c.newPayment("")}
+		first = newBatchRequest(rows...)
+		return c.sendRequest(ctx, first, unlimitedAttempts).body.Outcomes[0].Reason == reasonFutureDate
+	})
+	require.WaitUntil(t, progressTimeout, "the date has opened", func() bool {
+		return c.postPayment(ctx, c.newPayment("")).BusinessDay >= rows[0].Date
+	})
+
+	// The second submission has the pin that a 412 would give it now. A copy of the first precedes its resend.
+	second := newBatchRequest(rows...)
+	latest := c.sendPayment(ctx, c.newPayment(""), unlimitedAttempts)
+	second.header.Set(batchSequenceHeader, fmt.Sprint(latest.body.Sequence))
+	second.header.Set(businessDayHeader, latest.body.BusinessDay)
+	c.sendRequest(ctx, first, unlimitedAttempts)
+	outcome := c.sendRequest(ctx, second, unlimitedAttempts).body.Outcomes[0]
+	if outcome.Reason == reasonFutureDate {
+		t.Errorf("the open date %s is refused as %s", rows[0].Date, outcome.Reason)
+	}
+}
+
+func TestBatchRetryRepeatsADuplicateAfterItsHolderHasExpired(t *testing.T) {
+	t.Parallel()
+	builds := Builds{ReleasedReplicaCount: 1, ReleasedGatewayCount: 1}
+	ctx, c := startClientWithoutFaults(t, Options{ReleaseBinary: getReleaseBinary(t), Builds: builds})
 	c.proxy.setGateway(1)
 	var request *apiRequest
 	sendBatch := func() []Outcome {
@@ -34,15 +72,13 @@ func TestBatchRetryRepeatsADuplicateAfterItsHolderHasExpired(t *testing.T) {
 		return response.body.Outcomes
 	}
 	require.WaitUntil(t, progressTimeout, "a batch arrives before the holder of its first ID expires", func() bool {
-		rows := []Payment{c.newDuplicate(ctx), c.newPayment("")}
-		request = newRequest(http.MethodPost, "/v1/payment-batches", map[string]any{"payments": rows})
-		request.header.Set(batchSequenceHeader, "0")
+		request = newBatchRequest(c.newDuplicate(ctx), c.newPayment(""))
 		return sendBatch()[0].Reason == reasonDuplicateID
 	})
 	time.Sleep((windowDays + 2) * dayLength)
 	require.Equal(t, sendBatch()[0].Reason, reasonDuplicateID)
 
-	for _, upgraded := range e.deployment.gateways[1:] {
+	for _, upgraded := range c.deployment.gateways[1:] {
 		require.NoError(t, upgraded.kill())
 	}
 	c.proxy.setGateway(0)
