@@ -50,4 +50,4 @@ were afterwards limited to one window on purpose, and the checker's promises wer
 - The checker at first reported a cancellation that v0.4.0 shows as `invalid_amount`, and lacked a route that `submit` calls.
 - With 720 clients on four shared cores, two runs completed no batch. Each client now completes its first workload.
 - A run with a planted defect also showed an unrelated false refusal. Its record was deleted unread. A directed test then produced
-  that symptom: a new submission of a batch repeated the refusal that a late copy of an earlier submission had recorded.
+  that symptom: a new submission of a batch repeated the refusal that a late copy of an earlier submission had recorded. Such a record now has no reason.

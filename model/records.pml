@@ -31,7 +31,7 @@
 #define UNDATED 7
 #define IS_EXPIRED(day, current) (day + WINDOW_DAYS < current)
 
-mtype = { transfer, cancellation, statusChange, secondRow, absenceRecord, datedRecord, permanentRecord, stale };
+mtype = { transfer, cancellation, statusChange, secondRow, absenceRecord, datedRecord, permanentRecord, repeatRecord, stale };
 
 typedef Entry { byte value; byte day };
 
@@ -82,7 +82,7 @@ hidden byte isHeadTracked, requestToken;
 #ifdef BUG_IGNORES_PENDING_RECORD
 #define HAS_PENDING_RECORD false
 #else
-#define HAS_PENDING_RECORD (IS_QUEUED(datedRecord) || IS_QUEUED(permanentRecord))
+#define HAS_PENDING_RECORD (IS_QUEUED(datedRecord) || IS_QUEUED(permanentRecord) || IS_QUEUED(repeatRecord))
 #endif
 #ifdef BUG_CANCELS_PENDING_PAYMENT
 #define HAS_PENDING_HOLDER(isCancellation) (IS_QUEUED(transfer) && !isCancellation || IS_QUEUED(cancellation))
@@ -197,6 +197,7 @@ inline executeInstruction(kind, isTracked) {
 #else
   :: kind == absenceRecord -> setEntry(ledger.absence, nextSequence, ledger.today)
 #endif
+  :: kind == repeatRecord -> setEntry(ledger.absence, nextSequence, ledger.today)
   :: kind == datedRecord -> setEntry(ledger.refusal, nextSequence, ledger.today)
   :: kind == permanentRecord -> ledger.permanentSequence = nextSequence
   :: else
@@ -238,7 +239,9 @@ inline judgeRequest() {
   verdict = (request != cancellation && IS_STALE -> stale : request);
   if
   :: outbox.holder.value != NONE -> releaseIdentifier()
-  :: outbox.holder.value == NONE && (REPEATS_REFUSAL || REFUSES_DATE) -> verdict = REFUSAL_RECORD
+  :: outbox.holder.value == NONE && (REPEATS_REFUSAL || REFUSES_DATE) ->
+    /* A refusal that only the pin causes is recorded without a reason, so that no other batch repeats it. */
+    verdict = (IS_FUTURE(outbox.today) -> REFUSAL_RECORD : repeatRecord)
   :: else
   fi
 }
