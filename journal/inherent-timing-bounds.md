@@ -2,7 +2,8 @@
 
 The project's own bound for a payment is 4.83 s, and it aims never to replace a correct leader. Four known cases exceed that. For each, this page gives two
 executions that a follower cannot tell apart, the bound that holds instead, and its test. None affects the promise that a replica reaches the current view and executes
-all committed requests within 10 s, which uses no view timer. The arguments are on paper, and nobody but their author has checked them yet.
+all committed requests within 10 s, which uses no view timer. [The independent check](timing-review.md) accepted the arguments for R272 and R273.
+Those for slow disks and failed views do not explain the whole excess, so these cases remain known issues R271 and R1201.
 
 ## Slow disks (R271)
 

@@ -55,4 +55,4 @@ A second check ran the shorter deadline beside a hidden slow voter in the simula
 ## Resolution
 
 Claims no longer lengthen a view, and the suspension is gone; see [the new backoff](../view-timeout-backoff.md). The test with an accomplice is an ordinary one, with a wait of 3.0 s.
-What remains is a [stated bound](../inherent-timing-bounds.md#after-failed-views).
+What remains has [a bound](../inherent-timing-bounds.md#after-failed-views), and is open as [R1201](../timing-review.md#findings).

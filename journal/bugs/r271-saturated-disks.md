@@ -21,4 +21,4 @@ Counting only the sync time of a small write was not tried: a correct leader giv
 
 **Test.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks`, an expected failure.
 
-**Resolution.** The behavior is unchanged. It is a [stated bound](../inherent-timing-bounds.md#slow-disks-r271), which the test now requires.
+**Still open.** The test also requires [a longer bound](../inherent-timing-bounds.md#slow-disks-r271), but the excess is [not shown to be inherent](../timing-review.md#proposed-bounds).
