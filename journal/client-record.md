@@ -44,6 +44,9 @@ Eight defects were planted in the gateway, one at a time, and run on protocol ve
 So the run in CI is a smoke test, and a change to these rules needs the long runs. The records of status changes and of future dates
 were afterwards limited to one window on purpose, and the checker's promises were narrowed to match.
 
+On 50f8782f, `-run Promises -parallel 4 -seed 300 -seed-count 16 -duration 20s -clients 30` passed all 64 runs at the first attempt, with
+509,697 exchanges and 1,045 faults. 4,002 payments had a late copy after a 404. One run showed W61.
+
 ## What went wrong
 
 - The first Python example took any 4xx for a refusal. The test missed that, because its proxy failed only with 502 and 504. It now sends 404 and 408 too.
