@@ -16,6 +16,34 @@ type FetchMessage interface {
 	GetFetchID() *FetchID
 }
 
+// responseKinds holds the kind that answers each request for data.
+var responseKinds = map[Kind]Kind{
+	KindLaneRequest:     KindLaneResponse,
+	KindHeaderRequest:   KindHeaderResponse,
+	KindBatchRequest:    KindBatchResponse,
+	KindManifestRequest: KindManifestResponse,
+	KindChunkRequest:    KindChunkResponse,
+	KindHistoryRequest:  KindHistoryResponse,
+}
+
+var reliableKinds = func() (isReliable [KindCount]bool) {
+	for request, response := range responseKinds {
+		isReliable[request] = true
+		isReliable[response] = true
+	}
+	return isReliable
+}()
+
+// IsReliable reports whether k is a request for data or its response, which no send queue may drop.
+func (k Kind) IsReliable() bool { return reliableKinds[k] }
+
+// NewRefusal returns the response to request that holds nothing.
+func NewRefusal(request FetchMessage) FetchMessage {
+	refusal := kinds[responseKinds[request.Kind()]].newMessage().(FetchMessage)
+	*refusal.GetFetchID() = *request.GetFetchID()
+	return refusal
+}
+
 // HeaderRequest asks for the block with Hash at Sequence and up to Count-1 of its ancestors.
 type HeaderRequest struct {
 	FetchID

@@ -161,8 +161,18 @@ func (l *loop) applyEffects(e *effects, shouldKeepCheck bool) (kept task) {
 func (l *loop) sendMessages(e *effects) {
 	e.outbox.Flush()
 	for _, bulk := range e.bulkMessages {
-		l.transport.Enqueue(&e.outbox, bulk.to, protocol.ClassBulk, protocol.EncodeMessage(bulk.epoch, bulk.message))
+		l.enqueueMessage(&e.outbox, bulk)
 		e.outbox.Flush()
+	}
+}
+
+func (l *loop) enqueueMessage(outbox *transport.Outbox, addressed addressedMessage) {
+	kind := addressed.message.Kind()
+	payload := protocol.EncodeMessage(addressed.epoch, addressed.message)
+	if kind.IsReliable() {
+		l.transport.EnqueueReliable(outbox, addressed.to, kind.Class(), payload)
+	} else {
+		l.transport.Enqueue(outbox, addressed.to, kind.Class(), payload)
 	}
 }
 
@@ -204,7 +214,7 @@ func (l *loop) Send(to protocol.MemberID, message protocol.Message) {
 	case class == protocol.ClassBulk:
 		l.effects.bulkMessages = append(l.effects.bulkMessages, addressedMessage{to, l.committee.Epoch, message})
 	default:
-		l.transport.Enqueue(&l.effects.outbox, to, class, protocol.EncodeMessage(l.committee.Epoch, message))
+		l.enqueueMessage(&l.effects.outbox, addressedMessage{to, l.committee.Epoch, message})
 	}
 }
 

@@ -51,6 +51,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		Environment: nodeEnvironment, FileSystem: fileSystem, Application: s.Application,
 		Tuning: s.directory.Settings.Tuning, Logger: s.Logger, Archive: &s.archive, GetLoss: s.transport.GetLoss,
 		VersionLimit: s.VersionLimit,
+		GetReception: s.transport.GetReception,
 		ClockOrigin:  origin, SaveClockOrigin: func(trusted time.Time) { s.clockOrigin.Store(&trusted) },
 		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
 	})

@@ -58,6 +58,8 @@ type Config struct {
 	GetLoss peers.LossSource
 	// VersionLimit, unless 0, is the highest protocol version whose activation this replica supports.
 	VersionLimit protocol.Version
+	// GetReception, if set, reports the bytes that are arriving. It is called on the loop.
+	GetReception peers.ReceptionSource
 	// SaveClockOrigin, if set, is called on the loop with each new trusted time of day at boot time 0. It must not block.
 	SaveClockOrigin func(time.Time)
 	// ClockOrigin is the last such time since the machine started, or zero.
@@ -197,7 +199,7 @@ func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 	}
 	n.peers.RecordConnected(peer)
 	n.discovery.HandlePeerConnected(peer)
-	n.scheduler.HandlePeerConnected(peer)
+	n.HandleConnectionReset(peer)
 	n.sendPeriodicMessages(peer)
 	if n.identity.Committee.IsActive(peer) {
 		n.instance.HandlePeerConnected(peer)
@@ -205,6 +207,10 @@ func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 	}
 	n.advance()
 }
+
+// HandleConnectionReset ends the requests to peer, because a connection may have lost them or their responses.
+// HandlePeerConnected includes it.
+func (n *Node) HandleConnectionReset(peer protocol.MemberID) { n.scheduler.HandleConnectionReset(peer) }
 
 // HandlePeerDown is called when the connection to peer closed and a redial was refused.
 func (n *Node) HandlePeerDown(peer protocol.MemberID) {

@@ -59,6 +59,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	}
 	n.log, n.verifier = groupcommit.New(n.runtime, n.store), peers.NewVerifier(n.runtime)
 	n.peers = peers.NewTable(n.runtime, config.Self, epochs.Latest())
+	n.peers.SetReceptionSource(config.GetReception)
 	if err := n.recoverFollower(config, recovery); err != nil {
 		return err
 	}

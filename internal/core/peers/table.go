@@ -22,9 +22,10 @@ type Peer struct {
 	Loss protocol.LossRate
 
 	link
-	payloads payloadDelay
-	rejoin   rejoinState
-	jitter   time.Duration
+	payloads   payloadDelay
+	receptions [protocol.ClassCount]reception
+	rejoin     rejoinState
+	jitter     time.Duration
 	// sampled is the last status that gave a round trip, or nil.
 	sampled *protocol.Status
 	// downAt is when IsDown was last set.
@@ -33,11 +34,12 @@ type Peer struct {
 
 // Table tracks the reachability of every member. It lives as long as the process.
 type Table struct {
-	clock     environment.Clock
-	self      protocol.MemberID
-	committee *protocol.Committee
-	timing    *Timing
-	peers     []Peer
+	clock        environment.Clock
+	self         protocol.MemberID
+	committee    *protocol.Committee
+	timing       *Timing
+	peers        []Peer
+	getReception ReceptionSource
 
 	startedAt     time.Duration
 	quorumHeardAt time.Duration
@@ -178,6 +180,7 @@ func (t *Table) Tick(ownWriteDelay time.Duration, certified protocol.Sequence) {
 	t.quorumHeardAt, t.tickedAt = heardAt, now
 	previousWriteDelay := t.timing.ownWriteDelay
 	t.timing.updateEstimates(t, ownWriteDelay)
+	t.sampleReceptions()
 	t.updateQueueAllowance()
 	t.updateDegradation(previousWriteDelay)
 	t.quorumClock.advance(t, elapsed)

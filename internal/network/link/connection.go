@@ -42,7 +42,7 @@ func newConnection(ctx context.Context, tcp *net.TCPConn, wrap func(net.Conn, *t
 		return nil, err
 	}
 	socket.isBuffered = true
-	c.reader.source = c.tls
+	c.reader = frameReader{source: c.tls, meter: &socket.reception}
 	c.sender.queueLimit = queueLimit
 	return c, nil
 }

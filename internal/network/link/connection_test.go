@@ -194,7 +194,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 7, 8, 0, 0, 0, 0})
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		reader := frameReader{source: bytes.NewReader(stream)}
+		reader := frameReader{source: bytes.NewReader(stream), meter: &receptionMeter{}}
 		var encoded []byte
 		for {
 			payload, err := reader.readFrame(sizeLimit)

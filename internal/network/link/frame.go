@@ -20,6 +20,7 @@ var ErrFrameTooLarge = errors.New("frame is too large")
 // frameReader splits a byte stream into frames.
 type frameReader struct {
 	source io.Reader
+	meter  *receptionMeter
 	header [frameHeaderSize]byte
 }
 
@@ -31,12 +32,14 @@ func (r *frameReader) readFrame(sizeLimit int) ([]byte, error) {
 	if size > sizeLimit {
 		return nil, fmt.Errorf("%w: %d bytes, expected at most %d", ErrFrameTooLarge, size, sizeLimit)
 	}
+	r.meter.beginPayload()
 	payload := make([]byte, min(size, initialPayloadCapacity))
 	for readSize := 0; ; {
 		if _, err := io.ReadFull(r.source, payload[readSize:]); err != nil {
 			return nil, fmt.Errorf("read frame of %d bytes: %w", size, err)
 		}
 		if readSize = len(payload); readSize == size {
+			r.meter.endPayload(size)
 			return payload, nil
 		}
 		grown := make([]byte, min(size, payloadGrowthFactor*readSize))

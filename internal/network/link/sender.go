@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -17,17 +18,29 @@ const (
 
 var recordPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, recordSize) }}
 
+// frame is a queued payload. A reliable one is lost only with its connection.
+type frame struct {
+	payload    []byte
+	isReliable bool
+}
+
+func (f frame) getQueuedSize() int { return len(f.payload) + frameOverhead }
+
 // sender is the send queue of a Connection. At most one goroutine, the flusher, writes at a time.
 type sender struct {
 	mutex sync.Mutex
-	queue [][]byte // frames from head onwards wait
-	head  int
+	// retained holds the reliable frames that dropping has passed over. They precede queue, and count in queueSize.
+	retained []frame
+	queue    []frame // frames from head onwards wait
+	head     int
 	// agedCount is the number of frames at head that DropStaleFrames has seen.
 	agedCount  int
 	queueSize  int
 	queueLimit int
 	isFlushing bool
 	isClosed   bool
+	// hasOverflowed is set once reliable frames alone have filled the queue. The next Flush aborts the connection.
+	hasOverflowed atomic.Bool
 
 	// State of the flusher.
 	taken     [][]byte
@@ -45,28 +58,51 @@ func (c *Connection) Send(payload []byte) (droppedCount int) {
 // and nobody may modify it. The oldest frames are dropped to keep the queue limit, but never the
 // newest. Enqueue never blocks.
 func (c *Connection) Enqueue(payload []byte) (droppedCount int) {
-	s := &c.sender
+	return c.sender.enqueueFrame(frame{payload: payload})
+}
+
+// EnqueueReliable is Enqueue for a frame that is never dropped. If such frames already fill the queue, the next Flush
+// aborts the connection, so the remote end learns of the loss.
+func (c *Connection) EnqueueReliable(payload []byte) (droppedCount int) {
+	return c.sender.enqueueFrame(frame{payload: payload, isReliable: true})
+}
+
+func (s *sender) enqueueFrame(newest frame) (droppedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return 1
 	}
-	for s.queueSize > 0 && s.queueSize+len(payload)+frameOverhead > s.queueLimit {
-		s.popFrame()
-		droppedCount++
+	for s.head < len(s.queue) && s.queueSize+newest.getQueuedSize() > s.queueLimit {
+		droppedCount += s.dropOldestFrame()
 	}
-	s.queue = append(s.queue, payload)
-	s.queueSize += len(payload) + frameOverhead
+	if len(s.retained) > 0 && s.queueSize >= s.queueLimit {
+		s.hasOverflowed.Store(true)
+		return droppedCount + 1
+	}
+	s.queue = append(s.queue, newest)
+	s.queueSize += newest.getQueuedSize()
 	return droppedCount
 }
 
-// DropStaleFrames drops the frames that were already queued at the previous call.
+// dropOldestFrame drops the frame at head, or moves it to retained if it is reliable.
+func (s *sender) dropOldestFrame() (droppedCount int) {
+	oldest := s.popHead()
+	if oldest.isReliable {
+		s.retained = append(s.retained, oldest)
+		return 0
+	}
+	s.queueSize -= oldest.getQueuedSize()
+	return 1
+}
+
+// DropStaleFrames drops the frames that were already queued at the previous call, unless they are reliable.
 func (c *Connection) DropStaleFrames() (droppedCount int) {
 	s := &c.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for droppedCount = s.agedCount; s.agedCount > 0; {
-		s.popFrame()
+	for s.agedCount > 0 {
+		droppedCount += s.dropOldestFrame()
 	}
 	s.agedCount = len(s.queue) - s.head
 	return droppedCount
@@ -90,6 +126,10 @@ func (c *Connection) QueuedSize() int {
 // makes one non-blocking write of about 64 KiB at most, which saves a wake-up per message; a new
 // goroutine writes the rest. A write error closes the connection.
 func (c *Connection) Flush() {
+	if c.sender.hasOverflowed.Load() {
+		c.Abort()
+		return
+	}
 	if !c.sender.beginFlush() {
 		return
 	}
@@ -151,25 +191,38 @@ func (s *sender) takeFrames() [][]byte {
 	defer s.mutex.Unlock()
 	s.taken = s.taken[:0]
 	for size := 0; s.queueSize > 0 && size < writeSize; {
-		payload := s.popFrame()
-		s.taken = append(s.taken, payload)
-		size += len(payload) + frameOverhead
+		next := s.popFrame()
+		s.taken = append(s.taken, next.payload)
+		size += next.getQueuedSize()
 	}
 	return s.taken
 }
 
-func (s *sender) popFrame() []byte {
-	payload := s.queue[s.head]
-	s.queue[s.head] = nil
+// popFrame removes the next frame to write.
+func (s *sender) popFrame() (next frame) {
+	if len(s.retained) > 0 {
+		next = s.retained[0]
+		s.retained[0] = frame{}
+		s.retained = s.retained[1:]
+	} else {
+		next = s.popHead()
+	}
+	s.queueSize -= next.getQueuedSize()
+	return next
+}
+
+// popHead removes the first frame of queue, and leaves queueSize to the caller.
+func (s *sender) popHead() frame {
+	first := s.queue[s.head]
+	s.queue[s.head] = frame{}
 	s.head++
 	s.agedCount = max(s.agedCount-1, 0)
-	s.queueSize -= len(payload) + frameOverhead
 	if 2*s.head >= len(s.queue) {
 		count := copy(s.queue, s.queue[s.head:])
 		clear(s.queue[count:])
 		s.queue, s.head = s.queue[:count], 0
 	}
-	return payload
+	return first
 }
 
 func (s *sender) beginFlush() bool {
@@ -194,5 +247,6 @@ func (s *sender) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	s.retained = nil
 	s.queue, s.head, s.agedCount, s.queueSize = nil, 0, 0, 0
 }

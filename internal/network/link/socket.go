@@ -29,6 +29,7 @@ type socket struct {
 	net.Conn
 	stream       *stream
 	receivedSize atomic.Uint64
+	reception    receptionMeter
 	pacing       pacing
 
 	// State of the one flusher: the buffer that it has taken, and the part that is not written yet.
@@ -50,7 +51,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
+	s.reception.beginRead()
 	size, err := s.stream.read(buffer)
+	s.reception.endRead(buffer[:size])
 	if s.receivedSize.Add(uint64(size)) > maxHandshakeSize && !s.isBuffered {
 		return 0, errHandshakeTooLarge
 	}

@@ -58,15 +58,18 @@ func (c *channel) replaceSession(next *session) {
 	}
 }
 
+// enqueueFunc is link.Connection.Enqueue or EnqueueReliable.
+type enqueueFunc func(connection *link.Connection, payload []byte) (droppedCount int)
+
 // enqueueFrame returns the connection to flush, or nil.
-func (c *channel) enqueueFrame(payload []byte) *link.Connection {
+func (c *channel) enqueueFrame(payload []byte, enqueue enqueueFunc) *link.Connection {
 	s := c.current.Load()
 	if s == nil {
 		c.statistics.droppedCount.Add(1)
 		return nil
 	}
 	s.hasSent.Store(true)
-	if droppedCount := s.Enqueue(payload); droppedCount > 0 {
+	if droppedCount := enqueue(s.Connection, payload); droppedCount > 0 {
 		c.statistics.droppedCount.Add(uint64(droppedCount))
 	}
 	c.statistics.sent.add(len(payload))

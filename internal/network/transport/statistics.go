@@ -59,6 +59,16 @@ func (t *Transport) GetStatistics(peer protocol.MemberID, class protocol.Class) 
 	return statistics
 }
 
+// GetReception returns link.Connection.GetReception of the current connection of one class with peer, or zeros.
+func (t *Transport) GetReception(peer protocol.MemberID, class protocol.Class) (size, drainedSize uint64) {
+	if peers := t.listPeers(); int(peer) < len(peers) {
+		if s := peers[peer].channels[class].current.Load(); s != nil {
+			return s.GetReception()
+		}
+	}
+	return 0, 0
+}
+
 // IsConnected reports whether every class is up with peer.
 func (t *Transport) IsConnected(peer protocol.MemberID) bool {
 	return t.listPeers()[peer].isConnected()

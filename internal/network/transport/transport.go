@@ -1,5 +1,5 @@
 // Package transport connects each replica to every other over mutual TLS, with one connection for
-// each traffic class. It may drop any frame and never blocks a sender.
+// each traffic class. It never blocks a sender, and may drop any frame that is not marked as reliable.
 //
 // One side of each pair dials. After the handshake, a frame is a message or, if empty, a heartbeat.
 package transport
@@ -133,8 +133,18 @@ type Outbox struct {
 // Enqueue queues payload, which must not be empty or be modified, until outbox is flushed. It drops
 // payload if the peer is not connected, and the oldest frames if the peer does not keep up.
 func (t *Transport) Enqueue(outbox *Outbox, to protocol.MemberID, class protocol.Class, payload []byte) {
+	t.enqueueFrame(outbox, to, class, payload, (*link.Connection).Enqueue)
+}
+
+// EnqueueReliable is Enqueue for a payload that is lost only with a connection, or for lack of one. Both ends then get
+// HandlePeerConnected once they are connected again.
+func (t *Transport) EnqueueReliable(outbox *Outbox, to protocol.MemberID, class protocol.Class, payload []byte) {
+	t.enqueueFrame(outbox, to, class, payload, (*link.Connection).EnqueueReliable)
+}
+
+func (t *Transport) enqueueFrame(outbox *Outbox, to protocol.MemberID, class protocol.Class, payload []byte, enqueue enqueueFunc) {
 	if peers := t.listPeers(); int(to) < len(peers) {
-		if connection := peers[to].channels[class].enqueueFrame(payload); connection != nil {
+		if connection := peers[to].channels[class].enqueueFrame(payload, enqueue); connection != nil {
 			outbox.connections[class] = append(outbox.connections[class], connection)
 		}
 	}

@@ -18,7 +18,7 @@ var sendQueueSizes = [protocol.ClassCount]int{protocol.ClassControl: 1 << 20, pr
 // frame is a message that waits for link capacity.
 type frame struct {
 	remainingSize int
-	onTransferred func()
+	encoded       packet
 }
 
 // connection carries one traffic class from one instance to another, in order, through the sender's
@@ -38,9 +38,9 @@ type connection struct {
 	grant        writeGrant
 }
 
-// transferPacket calls onTransferred once the machines have had the capacity for encoded, or never if
+// transferPacket propagates encoded once the machines have had the capacity for it, or never if
 // the connection drops it.
-func (l *link) transferPacket(sender, receiver *process, encoded packet, onTransferred func()) {
+func (l *link) transferPacket(sender, receiver *process, encoded packet) {
 	class := encoded.message.Kind().Class()
 	c := l.connections[class]
 	if c == nil || !c.isOpen() {
@@ -51,13 +51,21 @@ func (l *link) transferPacket(sender, receiver *process, encoded packet, onTrans
 		}
 		l.connections[class] = c
 	}
-	c.frames, c.queuedSize = append(c.frames, frame{encoded.size, onTransferred}), c.queuedSize+encoded.size
-	// A full queue drops its oldest frames, apart from the first, which may be partly sent.
-	for c.queuedSize > c.maxQueuedSize && len(c.frames) > 2 {
-		c.queuedSize -= c.frames[1].remainingSize
-		c.frames = slices.Delete(c.frames, 1, 2)
-	}
+	c.frames, c.queuedSize = append(c.frames, frame{encoded.size, encoded}), c.queuedSize+encoded.size
+	c.limitQueue()
 	c.sendSegments()
+}
+
+// limitQueue drops the oldest frames of a full queue, apart from the first, which may be partly sent, and the last. It
+// drops a reliable one only if no other is left.
+func (c *connection) limitQueue() {
+	for c.queuedSize > c.maxQueuedSize && len(c.frames) > 2 {
+		isUnreliable := func(f frame) bool { return !f.encoded.message.Kind().IsReliable() }
+		index := 1 + max(slices.IndexFunc(c.frames[1:len(c.frames)-1], isUnreliable), 0)
+		c.sender.simulation.network.losePacket(c.sender, c.receiver, c.frames[index].encoded)
+		c.queuedSize -= c.frames[index].remainingSize
+		c.frames = slices.Delete(c.frames, index, index+1)
+	}
 }
 
 // isLimited reports whether a message of class has to wait for a device or for earlier messages.
@@ -82,6 +90,9 @@ func (c *connection) sendSegments() {
 			return
 		}
 		first.remainingSize, c.queuedSize = first.remainingSize-size, c.queuedSize-size
+		// Half of each segment is counted when it has passed the devices, and the rest after any retransmissions.
+		partSize := size / 2
+		first.encoded.countedSize += partSize
 		sent := *first
 		if sent.remainingSize == 0 {
 			c.frames[0], c.frames = frame{}, c.frames[1:]
@@ -89,10 +100,19 @@ func (c *connection) sendSegments() {
 		c.inFlightSize += size
 		c.sender.simulation.passSegment(c.devices, size, func() {
 			c.inFlightSize -= size
-			if sent.remainingSize == 0 {
-				sent.onTransferred()
-			}
+			c.propagateSegment(sent, partSize)
 			c.sendSegments()
 		})
+	}
+}
+
+// propagateSegment takes the frame of a segment that has passed the devices.
+func (c *connection) propagateSegment(sent frame, partSize int) {
+	n := &c.sender.simulation.network
+	delay := n.conditions.Delay.Min + joinRoutes(c.sender.route, c.receiver.route).ExtraDelay
+	c.target.expectPart(c.sender, sent.encoded, partSize, delay)
+	if sent.remainingSize == 0 {
+		sent.encoded.hasSuccessor = c.inFlightSize+c.queuedSize > 0
+		n.propagatePacket(c.sender, c.target, sent.encoded)
 	}
 }

@@ -33,6 +33,8 @@ type instance struct {
 	recentReplies   [][]protocol.Reply
 	previousTimeout endedTimeout
 	statusRuns      map[*process]statusRun
+	// receptions is indexed by the sending replica.
+	receptions [][protocol.ClassCount]reception
 	// isListening is false while the process opens its data directory.
 	isListening    bool
 	hasFailed      bool
@@ -67,6 +69,8 @@ func (i *instance) receive(sender *process, received packet) {
 	if i.isPaused {
 		if len(i.pausedMessages) < maxPausedMessages {
 			i.pausedMessages = append(i.pausedMessages, func() { i.receive(sender, received) })
+		} else {
+			i.simulation.network.losePacket(sender, i.process, received)
 		}
 		return
 	}

@@ -21,6 +21,9 @@ type Conditions struct {
 	MaxRedialDelay time.Duration
 }
 
+// handshakeDelayCount is the number of one-way delays in the handshakes of TCP and TLS and the hellos.
+const handshakeDelayCount = 6
+
 // peerState is what a process was last told about a peer.
 type peerState uint8
 
@@ -50,12 +53,16 @@ type link struct {
 	loss *lossMeasurement
 }
 
-// packet is a message after encoding and decoding. All of its receivers share it.
+// packet is a message after encoding and decoding. All of its receivers share the message.
 type packet struct {
 	epoch    protocol.Epoch
 	message  protocol.Message
 	size     int
 	checksum uint32
+	// countedSize is the part of size that expectPart has taken. hasSuccessor is set if another message was queued
+	// behind this one when its end was sent.
+	countedSize  int
+	hasSuccessor bool
 }
 
 type network struct {
@@ -141,11 +148,15 @@ func (n *network) filterPacket(sender, receiver *process, encoded packet) {
 
 func (n *network) transmit(sender, receiver *process, encoded packet) {
 	s, route, target := n.simulation, &n.links[sender.address][receiver.address], receiver.getListener()
-	if target == nil || route.isCut || route.state >= peerRefused || s.Now() < route.readyAt || s.drawEvent(n.conditions.LossRate) {
+	if target == nil || route.isCut || route.state >= peerRefused {
+		return
+	}
+	if s.Now() < route.readyAt || s.drawEvent(n.conditions.LossRate) {
+		n.losePacket(sender, receiver, encoded)
 		return
 	}
 	if route.isLimited(sender, receiver, encoded.message.Kind().Class()) {
-		route.transferPacket(sender, receiver, encoded, func() { n.propagatePacket(sender, target, encoded) })
+		route.transferPacket(sender, receiver, encoded)
 		return
 	}
 	n.propagatePacket(sender, target, encoded)
@@ -159,10 +170,11 @@ func (n *network) propagatePacket(sender *process, target *instance, encoded pac
 			target.process.receivedBytes[encoded.message.Kind()] += encoded.size
 			route.deliveredBytes += encoded.size
 			s.result.DeliveredBytes += encoded.size
+			target.findReception(sender.replica, encoded.message.Kind().Class()).completeMessage(s.Now(), encoded)
 			target.receive(sender, encoded)
 		}
 	}
-	delay := s.drawLatency(n.conditions.Delay) + n.drawRouteDelay(sender, target.process, encoded)
+	delay := s.drawLatency(n.conditions.Delay) + n.drawRouteDelay(sender, target, &encoded)
 	if s.drawEvent(n.conditions.ReorderRate) {
 		delay += s.drawLatency(Latency{0, n.conditions.ReorderDelay})
 	} else {

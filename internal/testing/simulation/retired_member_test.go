@@ -1,11 +1,22 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 )
+
+// excludeRefusals narrows match to the messages that hold any data.
+func excludeRefusals(match Match) Match {
+	match.Predicate = func(envelope Envelope) bool {
+		const fetchIDSize = 8
+		_, isFetch := envelope.Message.(protocol.FetchMessage)
+		return !isFetch || slices.Max(protocol.Encode(envelope.Message)[fetchIDSize:]) > 0
+	}
+	return match
+}
 
 func TestRetiredMemberReadsNothingAfterItsLastEpoch(t *testing.T) {
 	const origin, leaver = 0, 4
@@ -15,8 +26,8 @@ func TestRetiredMemberReadsNothingAfterItsLastEpoch(t *testing.T) {
 		s.RequestChange(next)
 		s.WaitForChange(ConvergenceTimeout)
 		s.WaitForConvergence(ConvergenceTimeout)
-		responses := s.Record(MatchKinds(protocol.KindBatch, protocol.KindHeaderResponse, protocol.KindBatchResponse,
-			protocol.KindManifestResponse, protocol.KindChunkResponse, protocol.KindHistoryResponse).SentTo(leaver))
+		responses := s.Record(excludeRefusals(MatchKinds(protocol.KindBatch, protocol.KindHeaderResponse, protocol.KindBatchResponse,
+			protocol.KindManifestResponse, protocol.KindChunkResponse, protocol.KindHistoryResponse).SentTo(leaver)))
 		saveRequests(s, origin, 8)
 		s.RunFor(baseTimeout)
 
@@ -52,7 +63,7 @@ func TestRequestQueuedBeforeARemovalReadsNoLaterBlock(t *testing.T) {
 			}
 		})
 		s.RunFor(baseTimeout / 5)
-		responses, earlier := s.Record(MatchKinds(protocol.KindHistoryResponse).SentTo(leaver)), s.GetLastExecuted()
+		responses, earlier := s.Record(excludeRefusals(MatchKinds(protocol.KindHistoryResponse).SentTo(leaver))), s.GetLastExecuted()
 		for _, last := range []protocol.Sequence{earlier + 8, earlier} {
 			s.Inject(leaver, server, &protocol.HistoryRequest{First: 1, Last: last, SizeLimit: 1 << 20})
 		}

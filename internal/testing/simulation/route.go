@@ -21,6 +21,9 @@ type Route struct {
 	// PacketLossRate is the probability, below 1, that a packet is lost. Unlike Conditions.LossRate it loses no
 	// message: the connection stalls until the packet has been retransmitted.
 	PacketLossRate float64
+	// UsesBBR lets a connection keep sending while it retransmits, so a lost packet delays those behind it and does not lower
+	// the rate. Otherwise the stalls add up, which limits the rate as a loss-based congestion control does.
+	UsesBBR bool
 }
 
 // SetRoute changes the routes of machines.
@@ -30,10 +33,14 @@ func (s *Simulation) SetRoute(route Route, addresses ...protocol.MemberID) {
 }
 
 func joinRoutes(first, second Route) Route {
-	return Route{ExtraDelay: first.ExtraDelay + second.ExtraDelay, PacketLossRate: 1 - (1-first.PacketLossRate)*(1-second.PacketLossRate)}
+	return Route{
+		ExtraDelay:     first.ExtraDelay + second.ExtraDelay,
+		PacketLossRate: 1 - (1-first.PacketLossRate)*(1-second.PacketLossRate),
+		UsesBBR:        first.UsesBBR || second.UsesBBR,
+	}
 }
 
-// GetConnectionRate returns the mean bytes per second of one busy connection, for a PacketLossRate between 0 and 0.5.
+// GetConnectionRate returns the mean bytes per second of one busy connection without BBR, for a PacketLossRate between 0 and 0.5.
 func (r Route) GetConnectionRate(roundTrip time.Duration) float64 {
 	loss := r.PacketLossRate
 	return packetSize / (loss * (roundTrip.Seconds() + (minRetransmissionTimeout+roundTrip).Seconds()*loss/(1-2*loss)))
@@ -48,16 +55,27 @@ type lossRecovery struct {
 }
 
 // drawStall returns the time for which a message of size bytes waits for retransmissions, and adds its segments to counts.
-func (r *lossRecovery) drawStall(s *Simulation, size int, lossRate float64, roundTrip time.Duration, counts *networklink.TCPState) time.Duration {
+// At each lost packet, it calls onLoss with the time for which the preceding ones wait.
+func (r *lossRecovery) drawStall(s *Simulation, size int, route Route, counts *networklink.TCPState, onLoss func(wait time.Duration)) time.Duration {
 	if r.stalledUntil <= s.Now() {
 		*r = lossRecovery{stalledUntil: s.Now()}
 	}
+	roundTrip := 2 * (s.network.conditions.Delay.Max + route.ExtraDelay)
 	for r.freeSize -= size; r.freeSize < 0; r.freeSize += packetSize {
 		counts.SentSegmentCount++
-		for stall, timeout := roundTrip, minRetransmissionTimeout+roundTrip; s.drawEvent(lossRate); stall, timeout = timeout, 2*timeout {
-			r.stalledUntil += stall
+		var recoveryTime time.Duration
+		for stall, timeout := roundTrip, minRetransmissionTimeout+roundTrip; s.drawEvent(route.PacketLossRate); stall, timeout = timeout, 2*timeout {
+			recoveryTime += stall
 			counts.SentSegmentCount++
 			counts.RetransmittedSegmentCount++
+		}
+		if recoveryTime > 0 {
+			onLoss(r.stalledUntil - s.Now())
+		}
+		if route.UsesBBR {
+			r.stalledUntil = max(r.stalledUntil, s.Now()+recoveryTime)
+		} else {
+			r.stalledUntil += recoveryTime
 		}
 	}
 	return r.stalledUntil - s.Now()
@@ -88,7 +106,8 @@ func (i *instance) getLoss(peer protocol.MemberID) protocol.LossRate {
 }
 
 // drawRouteDelay returns the delay that the routes of both machines add to encoded.
-func (n *network) drawRouteDelay(sender, receiver *process, encoded packet) time.Duration {
+func (n *network) drawRouteDelay(sender *process, target *instance, encoded *packet) time.Duration {
+	receiver := target.process
 	route := joinRoutes(sender.route, receiver.route)
 	if route.PacketLossRate == 0 {
 		return route.ExtraDelay
@@ -99,7 +118,12 @@ func (n *network) drawRouteDelay(sender, receiver *process, encoded packet) time
 	}
 	state.loss.runTicks(n.simulation.Now())
 	recovery := &state.recoveries[encoded.message.Kind().Class()]
-	return route.ExtraDelay + recovery.drawStall(n.simulation, encoded.size, route.PacketLossRate, 2*(n.conditions.Delay.Max+route.ExtraDelay), &state.loss.counts)
+	return route.ExtraDelay + recovery.drawStall(n.simulation, encoded.size, route, &state.loss.counts, func(wait time.Duration) {
+		if encoded.size-encoded.countedSize > packetSize {
+			encoded.countedSize += packetSize
+			target.expectPart(sender, *encoded, packetSize, n.conditions.Delay.Min+route.ExtraDelay+wait)
+		}
+	})
 }
 
 // GetDeliveredBytes returns the size of the messages from one machine that have reached another.

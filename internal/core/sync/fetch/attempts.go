@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,29 +8,28 @@ import (
 )
 
 const (
-	// A request times out after timeoutPercent of the time that the link needs for it, and at the latest
-	// after maxTimeoutFactor base timeouts, plus the time that its connection may need.
-	timeoutPercent   = 250
-	maxTimeoutFactor = 2
-	// lateResponseTimeouts is for how many base timeouts the response to an expired request is accepted.
-	lateResponseTimeouts = 20
+	// A request may take timeoutPercent of the time that the link needs for it.
+	timeoutPercent = 250
+	// maxSilenceTimeouts bounds, in base timeouts, how long a request without progress keeps its job from asking another peer.
+	maxSilenceTimeouts = 2
 	// demotionTimeouts is for how many base timeouts a peer that timed out is asked last.
 	demotionTimeouts = 10
 	// idleTimeouts is the number of base timeouts without a request after which the window is forgotten.
 	idleTimeouts = 2
 )
 
+// attemptState only ever advances. The response counts in each state.
 type attemptState uint8
 
 const (
-	awaited attemptState = iota
-	// An overdue attempt has timed out, so its job may ask another peer.
-	overdue
-	// An expired attempt is assumed to be lost, and no longer occupies the window or its peer.
-	expired
+	inFlight attemptState = iota
+	// A timedOut attempt is silent or slow, so its job may ask another peer too.
+	timedOut
+	// An abandoned attempt no longer occupies the window or its peer: its connection was reset, or nothing arrives.
+	abandoned
 )
 
-// attempt is one unanswered request.
+// attempt is one unanswered request. A job has at most one for each peer.
 type attempt struct {
 	id     uint64
 	job    *Job
@@ -41,81 +39,56 @@ type attempt struct {
 	state  attemptState
 	// earlierBytes is what had been received at sentAt.
 	earlierBytes uint64
-	expiredAt    time.Duration
+	// progressAt is when bytes last arrived from peer, or for an earlier request, whose response may be ahead in the
+	// queue of the link. It is at least sentAt.
+	progressAt time.Duration
 }
 
-// getTimeout returns how long to wait for the response to a while size bytes are outstanding.
-func (s *Scheduler) getTimeout(a *attempt, size int) time.Duration {
-	timeout := s.timing.StatusInterval()/2 + 2*s.timing.RoundTrip() + s.window.serviceTime + s.window.getTransferTime(size)*timeoutPercent/100
-	return min(timeout, maxTimeoutFactor*s.peers.Committee().BaseTimeout+s.window.getConnectionTime(a.size))
+// getTimeout returns how long a correct peer may take for a response that shares the link with others, size bytes in all.
+func (s *Scheduler) getTimeout(size int) time.Duration {
+	firstByteTime := s.timing.StatusInterval()/2 + 2*s.timing.RoundTrip() + s.window.serviceTime
+	return firstByteTime + s.window.getTransferTime(size)*timeoutPercent/100
+}
+
+// getSilenceTimeout is getTimeout for a response of which nothing arrives.
+func (s *Scheduler) getSilenceTimeout(size int) time.Duration {
+	return min(s.getTimeout(size), maxSilenceTimeouts*s.peers.Committee().BaseTimeout+s.timing.RoundTrip())
 }
 
 // measureOutstanding returns the responses and bytes that are on their way for priority and earlier ones. It leaves out
-// the overdue requests of up to f peers, which may be faulty. If more are overdue, the link is the cause.
+// the timed-out requests of up to f peers, which may be faulty. If more have timed out, the link is the cause.
 func (s *Scheduler) measureOutstanding(priority Priority) (count, size int) {
-	var excusedPeers []protocol.MemberID
+	var excludedPeers []protocol.MemberID
 	for _, a := range s.attempts {
-		if a.state == expired || a.job.Priority > priority {
+		if a.state == abandoned || a.job.Priority > priority {
 			continue
 		}
-		if a.state == overdue && len(excusedPeers) < s.peers.Committee().MaxFaulty() && !slices.Contains(excusedPeers, a.peer) {
-			excusedPeers = append(excusedPeers, a.peer)
+		if a.state == timedOut && len(excludedPeers) < s.peers.Committee().MaxFaulty() && !slices.Contains(excludedPeers, a.peer) {
+			excludedPeers = append(excludedPeers, a.peer)
 		}
-		if a.state == awaited || !slices.Contains(excusedPeers, a.peer) {
-			count, size = count+1, size+a.size
+		if a.state == inFlight || !slices.Contains(excludedPeers, a.peer) {
+			count++
+			size += a.size
 		}
 	}
 	return count, size
 }
 
-// getLossTimeout returns the age up to which an overdue response may still be queued on the link. It has no cap,
-// because a slower link would then receive new copies faster than it delivers them.
-func (s *Scheduler) getLossTimeout() time.Duration {
-	size := 0
+func (s *Scheduler) countAttempts(j *Job) (inFlightCount, timedOutCount int) {
 	for _, a := range s.attempts {
-		if a.state != expired {
-			size += a.size
+		if a.job == j && a.state == inFlight {
+			inFlightCount++
+		} else if a.job == j && a.state == timedOut {
+			timedOutCount++
 		}
 	}
-	windowTime := s.getWindowTime()
-	rate := float64(s.window.size) / windowTime.Seconds()
-	if s.window.isLatencyAbove(maxTimeoutFactor * windowTime) {
-		rate = min(rate, max(cmp.Or(s.window.rate, rate), minWindowSize/windowTime.Seconds())) // The window follows a falling rate slowly.
-	}
-	return time.Duration(float64(size) / rate * timeoutPercent / 100 * float64(time.Second))
+	return inFlightCount, timedOutCount
 }
 
-// getWindowTime returns how long the link is assumed to need for one window.
-func (s *Scheduler) getWindowTime() time.Duration {
-	return max(s.window.getTargetLatency(), s.peers.Committee().BaseTimeout)
-}
-
-// isProbeDue reports whether one request of priority may exceed a window that holds only overdue requests, which may be
-// lost. The previous request must have been answered, or be older than its own loss timeout at the lowest rate.
-func (s *Scheduler) isProbeDue(priority Priority) bool {
-	return priority != PriorityBackfill && !slices.ContainsFunc(s.attempts, func(a *attempt) bool {
-		if a.state == overdue && a.id == s.lastIDs[priority] {
-			return s.runtime.Now()-a.sentAt <= s.getWindowTime()/minWindowSize*time.Duration(a.size)*timeoutPercent/100
-		}
-		return a.state == awaited && a.job.Priority <= priority
-	})
-}
-
-func (s *Scheduler) countAttempts(j *Job) (awaitedCount, overdueCount int) {
-	for _, a := range s.attempts {
-		if a.job == j && a.state == awaited {
-			awaitedCount++
-		} else if a.job == j && a.state == overdue {
-			overdueCount++
-		}
-	}
-	return awaitedCount, overdueCount
-}
-
-// updateBusyTime must precede every change of the set of unexpired attempts.
+// updateBusyTime must precede every change of the set of attempts that are not abandoned.
 func (s *Scheduler) updateBusyTime() {
 	now := s.runtime.Now()
-	if slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.state != expired }) {
+	if slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.state != abandoned }) {
 		s.window.measurement.busyTime += now - s.updatedAt
 		s.busyAt = now
 	}
@@ -124,65 +97,101 @@ func (s *Scheduler) updateBusyTime() {
 
 // Tick checks the timeouts. It computes them from the current estimates, so none outlasts its cause.
 func (s *Scheduler) Tick() {
-	now, baseTimeout := s.runtime.Now(), s.peers.Committee().BaseTimeout
 	s.updateBusyTime()
 	s.markJobsDue()
+	s.forgetOutdatedEstimates()
+	s.updateProgress()
+	s.checkTimeouts()
+	s.attempts = slices.DeleteFunc(s.attempts, func(a *attempt) bool { return a.state == abandoned && a.job.isFinished })
+}
+
+func (s *Scheduler) forgetOutdatedEstimates() {
 	if s.peers.IsQuorumReachable() && !s.wasQuorumReachable {
 		// Whoever controlled the network may have chosen every earlier sample.
 		s.window = newWindow(s.peers)
 		clear(s.demotedUntil)
-	} else if s.busyAt > 0 && now-s.busyAt > idleTimeouts*baseTimeout {
-		s.window, s.busyAt = newWindow(s.peers), 0
+	} else if s.busyAt > 0 && s.runtime.Now()-s.busyAt > idleTimeouts*s.peers.Committee().BaseTimeout {
+		s.window = newWindow(s.peers)
+		s.busyAt = 0
 	}
 	s.wasQuorumReachable = s.peers.IsQuorumReachable()
-
-	// A request may wait for the responses that have shared the link with it, up to a whole window. Once
-	// they stop, it waits only for what is outstanding.
-	_, outstandingSize := s.measureOutstanding(PriorityBackfill)
-	lossTimeout, hasExpired := s.getLossTimeout(), false
-	for _, a := range s.attempts {
-		age, sharedSize := now-a.sentAt, outstandingSize+int(s.statistics.ReceivedBytes-a.earlierBytes)
-		maxSharedSize, silenceTimeout := s.window.getCapacity(a.size), s.getTimeout(a, outstandingSize)
-		if a.state == awaited && (age > s.getTimeout(a, min(sharedSize, maxSharedSize)) || now-max(a.sentAt, s.respondedAt) > silenceTimeout) {
-			s.runtime.Mark("fetch_hedged")
-			a.state, s.demotedUntil[a.peer] = overdue, now+demotionTimeouts*baseTimeout
-			a.job.lostTimeouts++
-		}
-		if a.state != overdue {
-			continue
-		}
-		s.window.recordSilence(a.peer, age)
-		isToHolder := a.job.Holder != nil && *a.job.Holder == a.peer
-		if age > max(s.getTimeout(a, maxSharedSize)+baseTimeout, lossTimeout) || isToHolder && age > silenceTimeout+s.timing.StatusInterval() || !s.peers.IsReachable(a.peer) {
-			a.state, a.expiredAt, hasExpired = expired, now, true
-		}
-	}
-	if hasExpired {
-		s.window.resize(s.window.size / 2)
-	}
-	s.attempts = slices.DeleteFunc(s.attempts, func(a *attempt) bool {
-		return a.state == expired && (a.job.isFinished || now-a.expiredAt > lateResponseTimeouts*baseTimeout)
-	})
 }
 
-// HandlePeerConnected repeats the requests whose responses the peer had no connection for.
-func (s *Scheduler) HandlePeerConnected(peer protocol.MemberID) {
+// updateProgress relies on s.attempts being in the order of sending.
+func (s *Scheduler) updateProgress() {
+	var latestAt time.Duration
+	for _, a := range s.attempts {
+		if a.state != abandoned {
+			latestAt = max(latestAt, s.peers.GetProgressAt(a.peer, protocol.ClassBulk))
+			a.progressAt = max(a.progressAt, latestAt)
+		}
+	}
+}
+
+func (s *Scheduler) checkTimeouts() {
+	now := s.runtime.Now()
+	baseTimeout := s.peers.Committee().BaseTimeout
+	_, outstandingSize := s.measureOutstanding(PriorityBackfill)
+	silenceTimeout := s.getSilenceTimeout(outstandingSize)
+	isAnyAbandoned := false
+	for _, a := range s.attempts {
+		silence := now - a.progressAt
+		if a.state == inFlight && (silence > silenceTimeout || s.isSlow(a, outstandingSize)) {
+			s.runtime.Mark("fetch_hedged")
+			a.state = timedOut
+			a.job.lostTimeouts++
+			s.demotedUntil[a.peer] = now + demotionTimeouts*baseTimeout
+		}
+		if a.state != timedOut {
+			continue
+		}
+		s.window.recordSilence(a.peer, now-a.sentAt)
+		if silence > silenceTimeout+s.getAbandonDelay(a) {
+			a.state = abandoned
+			isAnyAbandoned = true
+		}
+	}
+	if isAnyAbandoned {
+		s.window.resize(s.window.size / 2)
+	}
+}
+
+// getAbandonDelay returns for how long beyond its timeout a silent attempt occupies the window and its peer.
+func (s *Scheduler) getAbandonDelay(a *attempt) time.Duration {
+	switch {
+	case !s.peers.IsReachable(a.peer):
+		return 0
+	case a.job.Holder != nil && *a.job.Holder == a.peer:
+		return s.timing.StatusInterval() // No other peer may have the data, so the holder is asked again soon.
+	}
+	return s.peers.Committee().BaseTimeout
+}
+
+// isSlow reports whether a has taken longer than the responses that have shared the link with it explain, up to a whole
+// window of them. A faulty peer could otherwise hold a job for ever, by sending one byte at a time.
+func (s *Scheduler) isSlow(a *attempt, outstandingSize int) bool {
+	sharedSize := outstandingSize + int(s.statistics.ReceivedBytes-a.earlierBytes)
+	return s.runtime.Now()-a.sentAt > s.getTimeout(min(sharedSize, s.window.getCapacity(a.size)))
+}
+
+// HandleConnectionReset repeats the requests that the connections to peer may have lost, or whose responses they may have.
+func (s *Scheduler) HandleConnectionReset(peer protocol.MemberID) {
 	s.updateBusyTime()
 	s.markJobsDue()
 	for _, a := range s.attempts {
 		if a.peer == peer {
-			if a.state == awaited {
+			if a.state == inFlight {
 				s.recordFailure(a, s.runtime.Now()-a.sentAt)
 			}
-			a.state, a.expiredAt = expired, s.runtime.Now()
+			a.state = abandoned
 		}
 	}
 }
 
 // recordFailure charges a job and a peer for the share of a timeout that an attempt took before it failed.
 func (s *Scheduler) recordFailure(a *attempt, latency time.Duration) {
-	share := min(float64(latency)/float64(s.getTimeout(a, a.size)), 1)
-	if a.state == awaited {
+	share := min(float64(latency)/float64(s.getSilenceTimeout(a.size)), 1)
+	if a.state == inFlight {
 		a.job.lostTimeouts += share
 	}
 	demotion := time.Duration(max(share*demotionTimeouts, 1) * float64(s.peers.Committee().BaseTimeout))

@@ -19,6 +19,8 @@ type event struct {
 	callback func()
 }
 
+type period struct{ start, end time.Duration }
+
 // testLink is replica 0 behind a link with one unlimited queue. Its clock moves in steps of 1 ms.
 type testLink struct {
 	environment.Environment
@@ -37,7 +39,10 @@ type testLink struct {
 
 	now, busyUntil, longestQueue time.Duration
 	events                       []event
-	requestedSize, servedCount   int
+	refusedIDs                   []uint64
+	// transfers holds, by peer, the periods in which bytes of its responses arrive.
+	transfers                  [protocol.MaxReplicas][]period
+	requestedSize, servedCount int
 }
 
 func newTestLink(t testing.TB, replicaCount, bytesPerSecond int) *testLink {
@@ -47,9 +52,26 @@ func newTestLink(t testing.TB, replicaCount, bytesPerSecond int) *testLink {
 	}
 	runtime := environment.Runtime{Environment: l}
 	l.table = peers.NewTable(runtime, 0, fixture.NewCommittee(replicaCount))
+	l.table.SetReceptionSource(l.getReception)
 	l.scheduler = NewScheduler(runtime, l.table, func() protocol.MemberID { return 0 })
 	l.runFor(time.Second)
 	return l
+}
+
+// getReception counts a byte for each nanosecond of a transfer.
+func (l *testLink) getReception(peer protocol.MemberID, _ protocol.Class) (size, drainedSize uint64) {
+	for _, transfer := range l.transfers[peer] {
+		size += uint64(max(min(l.now, transfer.end)-transfer.start, 0))
+		if transfer.end <= l.now {
+			drainedSize += uint64(transfer.end - transfer.start)
+		}
+	}
+	return size, drainedSize
+}
+
+// trickleBytes makes bytes arrive from peer for duration, too few to occupy the link.
+func (l *testLink) trickleBytes(peer protocol.MemberID, duration time.Duration) {
+	l.transfers[peer] = append(l.transfers[peer], period{l.now, l.now + duration})
 }
 
 func (l *testLink) Now() time.Duration { return l.now }
@@ -66,7 +88,11 @@ func (l *testLink) Submit(_ environment.Queue, work, done func()) {
 func (l *testLink) Send(to protocol.MemberID, message protocol.Message) {
 	request, isRequest := message.(*protocol.HistoryRequest)
 	if !isRequest {
-		l.servedCount++
+		if len(message.(*protocol.HeaderResponse).Headers) == 0 {
+			l.refusedIDs = append(l.refusedIDs, message.(*protocol.HeaderResponse).ID)
+		} else {
+			l.servedCount++
+		}
 		return
 	}
 	l.requestedSize += int(request.SizeLimit)
@@ -74,10 +100,14 @@ func (l *testLink) Send(to protocol.MemberID, message protocol.Message) {
 	if l.roundTrip > 0 {
 		busyUntil := &l.connectionsBusyUntil[to]
 		*busyUntil = max(*busyUntil, l.now) + l.roundTrip*time.Duration(request.SizeLimit)/time.Duration(l.connectionWindowSize)
+		firstByteAt := l.now + delay + l.roundTrip
 		delay += max(*busyUntil-l.now, l.roundTrip)
+		l.transfers[to] = append(l.transfers[to], period{firstByteAt, l.now + delay})
 	}
 	l.After(delay, func() {
-		l.busyUntil = max(l.busyUntil, l.now) + time.Duration(request.SizeLimit)*time.Second/time.Duration(l.bytesPerSecond)
+		firstByteAt := max(l.busyUntil, l.now)
+		l.busyUntil = firstByteAt + time.Duration(request.SizeLimit)*time.Second/time.Duration(l.bytesPerSecond)
+		l.transfers[to] = append(l.transfers[to], period{firstByteAt, l.busyUntil})
 		l.longestQueue = max(l.longestQueue, l.busyUntil-l.now)
 		l.After(l.busyUntil-l.now, func() { l.scheduler.HandleResponse(to, &protocol.HistoryResponse{FetchID: request.FetchID}) })
 	})

@@ -44,8 +44,8 @@ type Job struct {
 	IsLikelyHolder func(status *protocol.Status) bool
 	// IsExcluded, if set, selects peers that are not asked at present.
 	IsExcluded func(peer protocol.MemberID) bool
-	// Holder, if set, may be the only peer with the data. It is asked first, and again whenever its
-	// response seems lost, until it refuses.
+	// Holder, if set, may be the only peer with the data. It is asked first, and again whenever it
+	// stays silent, until it refuses.
 	Holder *protocol.MemberID
 
 	isFinished bool

@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// lostRequestSize takes 5 s at minWindowSize per 1.25 s.
+// lostRequestSize fills the smallest window four times.
 const lostRequestSize = 4 * minWindowSize
 
-// newLinkWithLostRequests returns a fast link with a low measured rate, and a window that is full of overdue requests.
+// newLinkWithLostRequests returns a fast link with a low measured rate, and a window that is full of unanswered requests.
 // Its peers are reachable, and receive no request until getDelay is replaced.
 func newLinkWithLostRequests(t *testing.T, priority Priority) (*testLink, []*Job) {
 	link := newTestLink(t, 7, 100_000_000)
@@ -40,21 +39,30 @@ func TestLostRequestsDoNotKeepTheWindowClosed(t *testing.T) {
 	}
 }
 
-func TestUnansweredProbeDelaysTheNext(t *testing.T) {
-	link, _ := newLinkWithLostRequests(t, PriorityState)
-	link.requestedSize = 0
-	link.runFor(10 * time.Second)
-	require.Equal(t, link.requestedSize, 2*lostRequestSize)
-}
-
-func TestLostProbeDoesNotDelayARejoinBeyondItsBound(t *testing.T) {
+func TestLargeLostRequestDoesNotDelayARejoinBeyondItsBound(t *testing.T) {
 	link, _ := newLinkWithLostRequests(t, PriorityLive)
 	link.startJob(PriorityState, MaxRequestSize)
 	delayPeers(link, 0)
-	actual := link.fetchState(1000)
-	knownbug.ExpectFailure(t, "R961", func(t testing.TB) {
-		if actual > 10*time.Second {
-			t.Errorf("the job ended %s after the loss, expected at most 10s", actual)
-		}
-	})
+	if actual := link.fetchState(1000); actual > 2*time.Second {
+		t.Errorf("the job ended %s after the loss, expected at most 2s", actual)
+	}
+}
+
+// The two responses take 17 s, and the second peer is silent for half of that.
+func TestArrivingResponsesKeepTheWindowClosed(t *testing.T) {
+	link := newTestLink(t, 4, 30_000)
+	link.startJob(PriorityState, initialWindowSize-1)
+	link.startJob(PriorityState, initialWindowSize)
+	link.runFor(8 * time.Second)
+	require.Equal(t, link.requestedSize, 2*initialWindowSize-1)
+}
+
+func TestResetRepeatsARequestWithoutATimeout(t *testing.T) {
+	link := newTestLink(t, 4, 100_000_000)
+	link.getDelay = func(protocol.MemberID) time.Duration { return never }
+	job := link.startJob(PriorityState, MaxRequestSize)
+	delayPeers(link, 0)
+	link.scheduler.HandleConnectionReset(job.askedPeers[0])
+	link.runFor(link.table.Timing().TickInterval())
+	require.Equal(t, job.IsRunning(), false)
 }

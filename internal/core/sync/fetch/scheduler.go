@@ -26,15 +26,13 @@ type Scheduler struct {
 	demotedUntil []time.Duration
 	lastPeer     protocol.MemberID
 	lastID       uint64
-	// lastIDs holds the ID of the latest request of each priority.
-	lastIDs [priorityCount]uint64
 
 	// These are set by each event that may allow a request.
 	areRequestsDue, areRepeatsDue bool
 	wasQuorumReachable            bool
 	// busyAt is when a request was last outstanding, as of updatedAt.
-	respondedAt, busyAt, updatedAt time.Duration
-	statistics                     Statistics
+	busyAt, updatedAt time.Duration
+	statistics        Statistics
 }
 
 // Statistics describe what a Scheduler has received.
@@ -88,10 +86,10 @@ func (s *Scheduler) IsLinkSaturated() bool {
 	return s.window.isLatencyAbove(s.window.getTargetLatency() / 2)
 }
 
-// GetAwaitedSize returns the bytes of priority that are requested and not yet overdue.
-func (s *Scheduler) GetAwaitedSize(priority Priority) (size int) {
+// GetInFlightSize returns the bytes of priority that are requested and have not timed out.
+func (s *Scheduler) GetInFlightSize(priority Priority) (size int) {
 	for _, a := range s.attempts {
-		if a.state == awaited && a.job.Priority == priority {
+		if a.state == inFlight && a.job.Priority == priority {
 			size += a.size
 		}
 	}
@@ -106,7 +104,7 @@ func (s *Scheduler) HasRoom(priority Priority) bool {
 
 func (s *Scheduler) isWindowOpen(priority Priority) bool {
 	count, size := s.measureOutstanding(priority)
-	return (size < s.window.size || count < s.window.getConnectionCount() || s.isProbeDue(priority)) &&
+	return (size < s.window.size || count < s.window.getConnectionCount()) &&
 		(priority == PriorityLive || s.handlingSize < maxWindowSize)
 }
 
@@ -127,7 +125,7 @@ func (s *Scheduler) Advance() {
 	}
 }
 
-// RepeatRequests asks further peers for what is overdue. Call it after the producers of jobs, so that a
+// RepeatRequests asks further peers for what has timed out. Call it after the producers of jobs, so that a
 // repeat gets only the room that no first request needs, and the late response has time to arrive.
 func (s *Scheduler) RepeatRequests() {
 	if s.areRepeatsDue {
@@ -155,25 +153,37 @@ func (s *Scheduler) advanceJob(j *Job, mayRepeat bool) {
 				!slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.job == j })
 			return
 		}
-		awaitedCount, overdueCount := s.countAttempts(j)
+		inFlightCount, timedOutCount := s.countAttempts(j)
 		parallelCount := min(int(j.lostTimeouts), s.peers.Committee().MaxFaulty()+1)
 		if j.Priority == PriorityBackfill {
 			parallelCount = min(parallelCount, 1) // Its responses are large, and no vote waits for them.
 		}
-		if isDue := awaitedCount+overdueCount == 0 || mayRepeat && awaitedCount < parallelCount; !isDue || !s.isWindowOpen(j.Priority) {
+		if isDue := inFlightCount+timedOutCount == 0 || mayRepeat && inFlightCount < parallelCount; !isDue || !s.isWindowOpen(j.Priority) {
 			return
 		}
 		peer, found := s.choosePeer(j)
 		if !found {
 			return
 		}
-		s.updateBusyTime()
-		s.lastID++
-		request.GetFetchID().ID, s.lastIDs[j.Priority] = s.lastID, s.lastID
-		j.wasSent, j.askedPeers = true, append(j.askedPeers, peer)
-		s.attempts = append(s.attempts, &attempt{id: s.lastID, job: j, peer: peer, size: size, sentAt: s.runtime.Now(), earlierBytes: s.statistics.ReceivedBytes})
-		s.runtime.Send(peer, request)
+		s.sendRequest(j, peer, request, size)
 	}
+}
+
+// sendRequest reuses the ID of an abandoned attempt of j at peer, so that the response to either request counts.
+func (s *Scheduler) sendRequest(j *Job, peer protocol.MemberID, request protocol.FetchMessage, size int) {
+	s.updateBusyTime()
+	s.lastID++
+	now := s.runtime.Now()
+	sent := &attempt{id: s.lastID, job: j, peer: peer, size: size, sentAt: now, progressAt: now, earlierBytes: s.statistics.ReceivedBytes}
+	if index := slices.IndexFunc(s.attempts, func(a *attempt) bool { return a.job == j && a.peer == peer }); index >= 0 {
+		sent.id = s.attempts[index].id
+		s.attempts = slices.Delete(s.attempts, index, index+1)
+	}
+	s.attempts = append(s.attempts, sent)
+	j.wasSent = true
+	j.askedPeers = append(j.askedPeers, peer)
+	request.GetFetchID().ID = sent.id
+	s.runtime.Send(peer, request)
 }
 
 // HandleResponse passes a response to the job that asked this peer for it, however late it is.
@@ -185,7 +195,10 @@ func (s *Scheduler) HandleResponse(from protocol.MemberID, response protocol.Fet
 	s.updateBusyTime()
 	s.markJobsDue()
 	a, j := s.attempts[index], s.attempts[index].job
-	s.attempts, s.respondedAt = slices.Delete(s.attempts, index, index+1), s.runtime.Now()
+	s.attempts = slices.Delete(s.attempts, index, index+1)
+	for _, later := range s.attempts[index:] {
+		later.progressAt = s.runtime.Now()
+	}
 	if j.isFinished {
 		s.statistics.ReceivedBytes += uint64(a.size)
 		s.statistics.DuplicateBytes += uint64(a.size)
@@ -200,7 +213,7 @@ func (s *Scheduler) HandleResponse(from protocol.MemberID, response protocol.Fet
 		s.markJobsDue()
 		if outcome.Size > 0 {
 			s.statistics.ReceivedBytes += uint64(outcome.Size)
-			if a.state != awaited && latency <= s.window.getConnectionTime(maxSlowRequestsPerPeer*outcome.Size) &&
+			if a.state != inFlight && latency <= s.window.getConnectionTime(maxSlowRequestsPerPeer*outcome.Size) &&
 				s.window.isLatencyAbove(s.window.getTargetLatency()) {
 				s.demotedUntil[from] = 0 // A correct peer is slow too, so loss explains the timeout, and every connection is needed.
 			}

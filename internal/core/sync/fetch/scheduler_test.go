@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 func TestWindowFillsALinkWithoutFloodingIt(t *testing.T) {
@@ -197,15 +196,13 @@ func TestLargeChunksOnAThinLinkAreFetchedAboutOnce(t *testing.T) {
 	}
 }
 
-func TestFetchEndsOnALinkBelowTheLowestAssumedRate(t *testing.T) {
+func TestFetchEndsOnAnyLink(t *testing.T) {
 	const size = 500_000
-	requireFetchEnds := func(t testing.TB, bytesPerSecond int) {
+	for _, bytesPerSecond := range []int{30_000, 15_000, 2000} {
 		link := newTestLink(t, 4, bytesPerSecond)
 		link.maxRunTime = 3 * size * time.Second / time.Duration(bytesPerSecond)
 		link.fetchState(size)
 	}
-	requireFetchEnds(t, 30_000)
-	knownbug.ExpectFailure(t, "R976", func(t testing.TB) { requireFetchEnds(t, 15_000) })
 }
 
 func TestLargeChunksAreSpreadOverSlowConnections(t *testing.T) {
@@ -237,7 +234,7 @@ func TestPeerThatAnswersJustAfterEachTimeoutStaysDemoted(t *testing.T) {
 		job := link.startJob(PriorityBackfill, 128<<10)
 		link.runUntil(func() bool {
 			for _, a := range slices.Clone(link.scheduler.attempts) {
-				if a.peer == faultyPeer && a.state == overdue {
+				if a.peer == faultyPeer && a.state == timedOut {
 					link.scheduler.HandleResponse(faultyPeer, &protocol.HistoryResponse{FetchID: protocol.FetchID{ID: a.id}})
 				}
 			}

@@ -22,7 +22,7 @@ const (
 	MaxResponseSize = 2 * MaxRequestSize
 	// maxQueuedRequests leaves room for two priorities, and for requests that the peer has given up on.
 	maxQueuedRequests = 3 * maxRequestsPerPeer
-	// maxSuspendedIntervals bounds the status intervals for which a peer is not served after its last dropped request.
+	// maxSuspendedIntervals bounds the status intervals for which a peer is not served after its queue was last full.
 	maxSuspendedIntervals = 20
 )
 
@@ -59,7 +59,7 @@ type Service[Request protocol.FetchMessage] struct {
 	Prepare func(from protocol.MemberID, request Request) Reader
 }
 
-// Server answers requests within each peer's budgets.
+// Server sends one response or refusal for each request, within each peer's budgets.
 type Server struct {
 	runtime  environment.Runtime
 	peers    *peers.Table
@@ -126,9 +126,10 @@ func isForBlocksUpTo(request protocol.FetchMessage, last protocol.Sequence) bool
 	return false
 }
 
-// HandleRequest queues a request for which HasService holds, or drops it if it is unauthorized or the peer's queue is full.
+// HandleRequest queues a request for which HasService holds, or refuses it if it is unauthorized or the peer's queue is full.
 func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMessage) {
 	if !s.isAuthorized(from, request) {
+		s.runtime.Send(from, protocol.NewRefusal(request))
 		return
 	}
 	if s.clients[from] == nil {
@@ -139,6 +140,7 @@ func (s *Server) HandleRequest(from protocol.MemberID, request protocol.FetchMes
 	if len(queue.requests) >= maxQueuedRequests {
 		s.runtime.Mark("serve_queue_full")
 		s.suspendClient(peer)
+		s.runtime.Send(from, protocol.NewRefusal(request))
 		return
 	}
 	queue.requests = append(queue.requests, request)
@@ -177,9 +179,10 @@ func (s *Server) serveNext(to protocol.MemberID, queue *requestQueue) {
 	s.runtime.Submit(budget.Queue, func() { response, cost = read() }, func() {
 		response.GetFetchID().ID = request.GetFetchID().ID
 		// The peer may have been removed while the request was queued or read.
-		if s.isAuthorized(to, request) {
-			s.runtime.Send(to, response)
+		if !s.isAuthorized(to, request) {
+			response = protocol.NewRefusal(request)
 		}
+		s.runtime.Send(to, response)
 		s.buckets.Take(s.runtime.Now(), limit, queue, float64(ReadCost+cost))
 		resume()
 	})

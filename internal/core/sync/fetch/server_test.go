@@ -9,6 +9,10 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
+func newServedResponse() protocol.FetchMessage {
+	return &protocol.HeaderResponse{Headers: make([]*protocol.Block, 1)}
+}
+
 func TestEachClassSavesUpOneBurst(t *testing.T) {
 	const rate, burst, cost = servedBytesPerSecond, 5 * servedBytesPerSecond, servedBytesPerSecond
 	link := newTestLink(t, 4, 1)
@@ -18,7 +22,7 @@ func TestEachClassSavesUpOneBurst(t *testing.T) {
 			return Budget{Class: Class(request.Count), ExtraBurstBytes: 3*burst - burstBytes}
 		},
 		Prepare: func(protocol.MemberID, *protocol.HeaderRequest) Reader {
-			return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, cost - ReadCost }
+			return func() (protocol.FetchMessage, int) { return newServedResponse(), cost - ReadCost }
 		},
 	})
 	end, requestCount := link.now+9500*time.Millisecond, 0
@@ -37,21 +41,23 @@ func TestEachClassSavesUpOneBurst(t *testing.T) {
 	require.Equal(t, link.servedCount, 2)
 }
 
-func TestSuspensionGrowsWithDroppedRequestsUpToALimit(t *testing.T) {
-	for _, droppedCount := range []int{1, 5, 10 * maxSuspendedIntervals} {
+func TestSuspensionGrowsWithRefusedRequestsUpToALimit(t *testing.T) {
+	for _, refusedCount := range []int{1, 5, 10 * maxSuspendedIntervals} {
 		link := newTestLink(t, 4, 1)
 		server := NewServer(environment.Runtime{Environment: link}, link.table)
 		Register(server, Service[*protocol.HeaderRequest]{
 			GetBudget: func(*protocol.HeaderRequest) Budget { return Budget{} },
 			Prepare: func(protocol.MemberID, *protocol.HeaderRequest) Reader {
-				return func() (protocol.FetchMessage, int) { return &protocol.HeaderResponse{}, 0 }
+				return func() (protocol.FetchMessage, int) { return newServedResponse(), 0 }
 			},
 		})
-		for range 1 + maxQueuedRequests + droppedCount {
-			server.HandleRequest(1, &protocol.HeaderRequest{})
+		for id := range uint64(1 + maxQueuedRequests + refusedCount) {
+			server.HandleRequest(1, &protocol.HeaderRequest{FetchID: protocol.FetchID{ID: id}})
 		}
+		require.Equal(t, len(link.refusedIDs), refusedCount)
+		require.Equal(t, link.refusedIDs[0], 1+maxQueuedRequests)
 		interval := link.table.Timing().StatusInterval()
-		link.runFor(time.Duration(min(droppedCount, maxSuspendedIntervals))*interval - interval/2)
+		link.runFor(time.Duration(min(refusedCount, maxSuspendedIntervals))*interval - interval/2)
 		require.Equal(t, link.servedCount, 1)
 		link.runFor(interval)
 		require.Equal(t, link.servedCount, 1+maxQueuedRequests)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -19,20 +18,23 @@ func newDistantLink(t *testing.T) *testLink {
 	return link
 }
 
-func TestLiveRequestIsRepeatedOnceAMuchLaterOneOfItsSizeIsAnswered(t *testing.T) {
+func TestLiveRequestIsRepeatedUnlessItsResponseIsArriving(t *testing.T) {
 	const delay = 3 * time.Second
 	for name, test := range map[string]struct {
 		size       int
 		isRepeated bool
 	}{
-		"equal size":     {liveBatchSize, true},
-		"larger request": {4 * liveBatchSize, false},
+		"silent":              {liveBatchSize, true},
+		"larger and arriving": {4 * liveBatchSize, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			link := newDistantLink(t)
 			delayPeers(link, delay, link.table.Committee().ListVoters()...)
 			job := link.startJob(PriorityLive, test.size)
 			delayPeers(link, delay, job.askedPeers[0])
+			if !test.isRepeated {
+				link.trickleBytes(job.askedPeers[0], delay)
+			}
 			isRepeated, deadline := false, link.now+1500*time.Millisecond
 			link.runUntil(func() bool {
 				if link.now%(250*time.Millisecond) == 0 {
@@ -41,11 +43,7 @@ func TestLiveRequestIsRepeatedOnceAMuchLaterOneOfItsSizeIsAnswered(t *testing.T)
 				isRepeated = len(job.askedPeers) > 1
 				return isRepeated || link.now >= deadline
 			})
-			if test.isRepeated {
-				knownbug.ExpectFailure(t, "R8", func(t testing.TB) { require.Equal(t, isRepeated, true) })
-			} else {
-				require.Equal(t, isRepeated, false)
-			}
+			require.Equal(t, isRepeated, test.isRepeated)
 		})
 	}
 }
@@ -66,11 +64,21 @@ func TestPeerWhoseLastResponseWasSlowGetsFewerLiveRequests(t *testing.T) {
 				IsExcluded: func(other protocol.MemberID) bool { return other != peer },
 			})
 		}
-		checkCount := func(t testing.TB) { require.Equal(t, len(link.scheduler.attempts), expectedCount) }
-		if delay > 0 {
-			knownbug.ExpectFailure(t, "R8", checkCount)
-		} else {
-			checkCount(t)
+		require.Equal(t, len(link.scheduler.attempts), expectedCount)
+	}
+}
+
+func TestPeersThatSendOneByteAtATimeDoNotHoldAJob(t *testing.T) {
+	for size, limit := range map[int]time.Duration{1000: 400 * time.Millisecond, 12_000_000: 2 * time.Second} {
+		link := newTestLink(t, 31, 10_000_000)
+		delayFirstPeers(link, never)
+		for _, peer := range link.table.Committee().ListVoters() {
+			if link.getDelay(peer) == never {
+				link.trickleBytes(peer, never)
+			}
+		}
+		if actual := link.fetchState(size); actual > limit {
+			t.Errorf("%d bytes took %s, expected at most %s", size, actual, limit)
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// maxRequestsPerPeer bounds the unexpired requests of one priority to one peer.
+// maxRequestsPerPeer bounds the outstanding requests of one priority to one peer.
 const maxRequestsPerPeer = 4
 
 // A request that may occupy its connection beyond the target latency counts as slowRequestLoad requests, so that a
@@ -82,13 +82,13 @@ func getStride(memberCount int) int {
 	}
 }
 
-// getPeerLoads counts each member's unexpired requests of the priority of j. A member that has one for j is fully loaded.
+// getPeerLoads counts each member's outstanding requests of the priority of j. A member that has one for j is fully loaded.
 func (s *Scheduler) getPeerLoads(j *Job) []int {
 	loads := make([]int, len(s.demotedUntil))
 	for _, a := range s.attempts {
-		if a.state != expired && a.job == j {
+		if a.state != abandoned && a.job == j {
 			loads[a.peer] += maxRequestsPerPeer
-		} else if a.state != expired && a.job.Priority == j.Priority {
+		} else if a.state != abandoned && a.job.Priority == j.Priority {
 			loads[a.peer] += s.getRequestLoad(a)
 		}
 	}
@@ -96,7 +96,11 @@ func (s *Scheduler) getPeerLoads(j *Job) []int {
 }
 
 func (s *Scheduler) getRequestLoad(a *attempt) int {
-	if a.job.Priority == PriorityState && s.window.getConnectionTime(a.size) > s.window.getTargetLatency() {
+	expectedLatency := s.window.samples[a.peer].latest
+	if a.job.Priority == PriorityState {
+		expectedLatency = s.window.getConnectionTime(a.size)
+	}
+	if expectedLatency > s.window.getTargetLatency() {
 		return slowRequestLoad
 	}
 	return 1

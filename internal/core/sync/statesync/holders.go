@@ -99,7 +99,7 @@ func (t *transfer) countUsefulHolders(checkpoint protocol.Checkpoint, changedSiz
 		return 0
 	}
 	// The changes to the chunks that have been requested are fetched in addition.
-	requestedSize := float64(t.chunks.fetchedBytes) + float64(t.Scheduler.GetAwaitedSize(fetch.PriorityState))
+	requestedSize := float64(t.chunks.fetchedBytes) + float64(t.Scheduler.GetInFlightSize(fetch.PriorityState))
 	totalSize := float64(t.getProgress().TotalBytes)
 	requestedShare := min(requestedSize/totalSize, 1)
 	if requestedShare*float64(changedSize) > maxDiscardedShare*totalSize {
