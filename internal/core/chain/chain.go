@@ -15,7 +15,7 @@ import (
 
 const (
 	// Window is the number of sequences above the newest certified block for which proposals and
-	// votes are kept, and the lag beyond which a replica counts as behind.
+	// votes are kept, and the lag up to which a replica never counts as behind.
 	Window = 2 * environment.MaxPipelineDepth
 	// headerHorizon bounds the headers kept above the floor. Beyond it, only one hash per fetched
 	// range is kept.
@@ -49,6 +49,8 @@ type Chain struct {
 	certified  *protocol.Certificate
 	floor      protocol.Sequence
 	hasBacklog bool
+	// decisionTimes covers the last maxLagBlockCount sequences, in ascending order.
+	decisionTimes []decisionTime
 	// decidedBytes is the highest TotalBytes among the decided headers that have been seen in this epoch.
 	decidedBytes uint64
 
@@ -133,11 +135,6 @@ func (c *Chain) GetDecidedHeader() *protocol.Block {
 
 // GetDecidedBytes returns the TotalBytes of the highest committed block whose header has been seen.
 func (c *Chain) GetDecidedBytes() uint64 { return max(c.decidedBytes, c.tip.TotalBytes) }
-
-// IsBehind reports whether this replica is too far from the decided block to prepare.
-func (c *Chain) IsBehind() bool {
-	return c.hasBacklog || c.GetDecidedID().Sequence-c.tip.Sequence > Window
-}
 
 // SetBacklog makes IsBehind hold while a replica that was behind still has much payload to execute.
 func (c *Chain) SetBacklog(hasBacklog bool) { c.hasBacklog = hasBacklog }
@@ -227,6 +224,7 @@ func (c *Chain) AddStoredBlock(block *protocol.FullBlock) {
 func (c *Chain) AddCommitCertificate(certificate *protocol.Certificate) {
 	if c.tip.Epoch <= c.committee.Epoch && certificate.Block.Sequence > c.GetCertifiedID().Sequence {
 		c.certified = certificate
+		c.recordDecision(certificate.Block.Sequence)
 		c.decideCertified()
 	}
 }

@@ -24,8 +24,7 @@ type Availability struct {
 
 	// claims is indexed by origin, then by peer. The list of an origin is nil until its lane is acknowledged.
 	claims [][]claim
-	// fetches is indexed by origin, and serveBudgets by peer.
-	fetches      []laneFetch
+	// serveBudgets is indexed by peer.
 	serveBudgets []tokenbucket.Bucket
 
 	pacer     *environment.Pacer
@@ -49,7 +48,7 @@ type claim struct {
 func NewAvailability(lanes *Lanes) *Availability {
 	count := len(lanes.lanes)
 	return &Availability{
-		Lanes: lanes, claims: make([][]claim, count), fetches: make([]laneFetch, count), serveBudgets: make([]tokenbucket.Bucket, count),
+		Lanes: lanes, claims: make([][]claim, count), serveBudgets: make([]tokenbucket.Bucket, count),
 		pacer: environment.NewPacer(lanes.runtime), createdAt: lanes.runtime.Now(),
 	}
 }
@@ -100,7 +99,7 @@ func (a *Availability) isAvailable(item *Item) bool {
 	claims, holderCount := a.claims[item.Origin], 0
 	for _, voter := range a.committee.ListVoters() {
 		if voter == a.peers.Self() || claims != nil && claims[voter].Covers(&item.BatchRef) ||
-			a.getReceiverState(voter) != protocol.ReceiverCurrent || a.committee.Version < protocol.Version3 && a.IsVersion2Peer(voter) {
+			a.getReceiverState(voter) != protocol.ReceiverCurrent {
 			holderCount++
 		}
 	}
@@ -180,9 +179,5 @@ func (a *Availability) AcknowledgeAwaitedLanes(leader protocol.MemberID) {
 		return
 	}
 	a.pacer.StartInterval(a.tuning.BatchInterval + a.timing.TickInterval()*time.Duration(digestCount)/(4*protocol.MaxHeldRunLength))
-	if a.IsVersion2Peer(leader) {
-		a.runtime.Send(leader, newVersion2Acknowledgment(runs))
-	} else {
-		a.runtime.Send(leader, &protocol.Inventory{Runs: runs})
-	}
+	a.runtime.Send(leader, &protocol.Inventory{Runs: runs})
 }

@@ -185,5 +185,5 @@ func (l *Lanes) mayBeInTransit(request *protocol.Request) bool {
 	id.number--
 	entry := l.findIndexEntry(id)
 	return entry != nil && entry.committedAt > 0 && entry.committedOrigin != l.peers.Self() &&
-		l.runtime.Now()-entry.committedAt < l.timing.GetPushTimeout()+l.timing.GetQueueAllowance()
+		l.timing.GetPayloadWait(entry.committedAt) < l.timing.GetPushTimeout()
 }

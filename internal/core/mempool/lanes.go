@@ -172,7 +172,6 @@ func (l *Lanes) receiveItem(item *Item) {
 		lane.runStart = batch.Position
 	}
 	lane.deliveredAt = now
-	l.timing.RecordReceivedBatch(int(batch.Size))
 	if held := lane.find(batch.Position); held != nil && held.Digest != batch.Digest {
 		l.runtime.Mark("conflicting_batches")
 		held.isConflicting = true

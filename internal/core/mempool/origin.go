@@ -258,7 +258,7 @@ func (o *Origin) Tick() {
 		o.recordDelivery()
 	}
 	o.headroom.updateLimit(o.lanes.peers.UpdateRejoins(o.headroom.unlimitedRate > 0))
-	o.lanes.updateCongestion(o.isCongested() || o.timing.GetQueueAllowance() > o.getDeliveryTarget())
+	o.lanes.updateCongestion(o.isCongested() || o.timing.GetLinkBacklog() > o.timing.GetTargetLatency())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
 		// An earlier process has used this incarnation.
 		o.AbandonBatches()

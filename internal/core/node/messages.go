@@ -54,6 +54,14 @@ func (n *Node) routeMessageOfAnyEpoch(from protocol.MemberID, epoch protocol.Epo
 		n.placement.HandlePing(from, m)
 	case *protocol.Probe:
 		n.peerCounters.HandleProbe(from, m)
+	case *protocol.LaneRequest:
+		if epoch == n.identity.Committee.Epoch && n.identity.Committee.IsVoter(from) {
+			return false
+		}
+		n.runtime.Send(from, &protocol.LaneResponse{})
+	case *protocol.LaneResponse:
+		n.scheduler.HandleLaneResponse(from)
+		return false // Its batches belong to its epoch.
 	case protocol.FetchMessage:
 		if !n.server.HasService(m.Kind()) {
 			n.scheduler.HandleResponse(from, m)

@@ -163,6 +163,7 @@ func (n *Node) tick() {
 	n.peers.Tick(n.log.GetWriteDelay(), n.chain.GetCertifiedID().Sequence)
 	n.confirmMembership()
 	n.instance.Tick()
+	n.scheduler.FetchLanes(n.instance.ListLaneSources)
 	n.discovery.Tick()
 	n.startup.Tick()
 	n.peerCounters.Tick()
@@ -210,7 +211,11 @@ func (n *Node) HandlePeerConnected(peer protocol.MemberID) {
 
 // HandleConnectionReset ends the requests to peer, because a connection may have lost them or their responses.
 // HandlePeerConnected includes it.
-func (n *Node) HandleConnectionReset(peer protocol.MemberID) { n.scheduler.HandleConnectionReset(peer) }
+func (n *Node) HandleConnectionReset(peer protocol.MemberID) {
+	if int(peer) < n.identity.Committee.MemberCount() {
+		n.scheduler.HandleConnectionReset(peer)
+	}
+}
 
 // HandlePeerDown is called when the connection to peer closed and a redial was refused.
 func (n *Node) HandlePeerDown(peer protocol.MemberID) {

@@ -3,6 +3,7 @@ package ordering
 import (
 	"slices"
 
+	"mirova.example/viewsync/internal/core/sync/fetch"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -43,4 +44,9 @@ func (i *Instance) ReportLateBatches(refs []*protocol.BatchRef) {
 			i.config.Runtime.Send(i.GetLeader(), &protocol.LateBatch{LanePosition: ref.LanePosition})
 		}
 	}
+}
+
+// ListLaneSources returns the peers from which unordered batches of origin are due.
+func (i *Instance) ListLaneSources(origin protocol.MemberID) []fetch.LaneSource {
+	return i.availability.ListLaneSources(origin)
 }

@@ -168,18 +168,16 @@ func (i *Instance) maySendApprovals() bool {
 	return i.config.Startup.Phase() == safety.PhaseReady && !i.config.Chain.IsBehind() && !i.config.Log.IsHung()
 }
 
-// Tick fetches what is missing and checks the leader's timeouts.
+// Tick updates the inventory and checks the leader's timeouts.
 func (i *Instance) Tick() {
 	i.approvals.expireJoinerApprovals()
 	i.origin.Tick()
-	if i.inventory = i.availability.NewInventory(); i.identity.IsVoter() {
-		i.availability.FetchMissingBatches()
-	}
+	i.inventory = i.availability.NewInventory()
 	i.pacemaker.Tick(i.availability.UpdateObligations().GetEarlier(i.requests.GetOldestObligation()), i.lanes.GetWeight() > 0)
 }
 
 func (i *Instance) sendInventory(peer protocol.MemberID) {
-	if i.inventory == nil || !i.identity.Committee.IsVoter(peer) || i.config.Peers.GetStatus(peer) == nil || i.lanes.IsVersion2Peer(peer) {
+	if i.inventory == nil || !i.identity.Committee.IsVoter(peer) || i.config.Peers.GetStatus(peer) == nil {
 		return
 	}
 	if now := i.config.Runtime.Now(); now-i.inventorySentAt[peer] >= i.availability.GetInventoryInterval(i.inventory) {
@@ -193,7 +191,7 @@ func (i *Instance) ResendStatements(peer protocol.MemberID) {
 	i.sendInventory(peer)
 	if peer == i.GetLeader() && i.identity.IsVoter() {
 		overdue := i.requests.NewOverdue()
-		if overdue.Lanes = i.availability.ListVersion2Overdue(peer); len(overdue.Lanes)+len(overdue.Recoveries) > 0 || overdue.Change != nil {
+		if len(overdue.Recoveries) > 0 || overdue.Change != nil {
 			i.config.Runtime.Send(peer, overdue)
 		}
 	}

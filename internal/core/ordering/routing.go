@@ -33,10 +33,8 @@ func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Messag
 func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.Message) {
 	switch m := message.(type) {
 	case *protocol.Batch:
-		i.availability.RecordPush(from, m)
 		i.lanes.HandleBatch(from, m)
 	case *protocol.RelayRequest:
-		i.availability.RecordPush(from, m.Batch)
 		i.lanes.HandleRelayRequest(from, m)
 	case *protocol.MissedBatch:
 		i.disseminator.HandleMissedBatch(from, m.Position)
@@ -61,11 +59,9 @@ func (i *Instance) handleVoterMessage(from protocol.MemberID, message protocol.M
 			i.disseminator.HandleMissedBatch(from, missed)
 		}
 	case *protocol.LaneResponse:
-		i.config.Peers.RecordLaneResponse(from)
 		i.lanes.HandleLaneResponse(from, m)
 	case *protocol.Overdue:
 		if i.selector != nil {
-			i.availability.HandleVersion2Overdue(from, m)
 			i.requests.HandleOverdue(from, m)
 		}
 	}

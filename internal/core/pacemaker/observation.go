@@ -54,7 +54,7 @@ func (p *Pacemaker) updateObservation(pendingSince peers.QuorumTime, hasBatches 
 		LeaderWait:        time.Duration(p.observedAt - max(pendingSince, graceStartedAt)),
 		Score:             p.observed.Score,
 		DistanceAllowance: p.getDistanceAllowance(),
-		QueueAllowance:    p.scaleDuration(p.peers.Timing().GetBusyQueueAllowance()),
+		QueueAllowance:    p.peers.Timing().GetQueueAllowance(time.Duration(p.observedAt - pendingSince)),
 		Silence:           p.getLeaderSilence(),
 		IsUrgent:          hasBatches,
 		HasProposal:       p.engine.HasProposal(),

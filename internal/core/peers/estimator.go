@@ -52,10 +52,9 @@ type Timing struct {
 
 	distance, roundTrip, meanRoundTrip time.Duration
 	ownWriteDelay, writeDelay          time.Duration
-	queueAllowance                     time.Duration
 	throughput                         throughput
-	// busyUntil is when a link of minLinkRate would have carried the batches that have arrived.
-	busyUntil time.Duration
+	// linkBacklog is the result of GetLinkBacklog. linkFullAt is the last tick at which it showed a full link, or 0.
+	linkBacklog, linkFullAt time.Duration
 }
 
 // StatusInterval returns the period of heartbeats and retransmission.

@@ -79,3 +79,26 @@ func TestBackoffGrowsWhileFailuresRecurAndIsThenForgotten(t *testing.T) {
 		now += step.expected
 	}
 }
+
+func newEqualStates(roundTrip time.Duration) [3]peerState {
+	return [3]peerState{{roundTrip: roundTrip}, {roundTrip: roundTrip}, {roundTrip: roundTrip}}
+}
+
+func TestCommitRateDoesNotGrowWithTheRoundTrip(t *testing.T) {
+	for _, roundTrip := range []time.Duration{near, 250 * time.Millisecond} {
+		table, runFor := newObservingTable()
+		for range 50 {
+			table.timing.RecordCommit(1000)
+			runFor(100*time.Millisecond, newEqualStates(roundTrip))
+		}
+		require.Equal(t, table.timing.GetWeightPerBaseTimeout(), 5000)
+	}
+}
+
+func TestDistanceFollowsALongerRouteAfterAnOutage(t *testing.T) {
+	table, runFor := newObservingTable()
+	runFor(time.Second, newEqualStates(near))
+	runFor(20*time.Second, newEqualStates(0))
+	runFor(time.Second, newEqualStates(distant))
+	require.Equal(t, table.timing.Distance(), distant)
+}

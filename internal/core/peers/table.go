@@ -22,7 +22,6 @@ type Peer struct {
 	Loss protocol.LossRate
 
 	link
-	payloads   payloadDelay
 	receptions [protocol.ClassCount]reception
 	rejoin     rejoinState
 	jitter     time.Duration
@@ -45,7 +44,6 @@ type Table struct {
 	quorumHeardAt time.Duration
 	contactSince  time.Duration
 	tickedAt      time.Duration
-	latePayloadAt time.Duration
 	// healthyAt and slowAt are the last ticks at which this replica was not degraded, and was measured as slow.
 	healthyAt, slowAt time.Duration
 	// certified is the highest block with a commit certificate, first seen at the tick certifiedAt.
@@ -70,10 +68,6 @@ func ExtendList[T any](list []T, committee *protocol.Committee) []T {
 // EnterEpoch counts quorums among the voters of committee from now on.
 func (t *Table) EnterEpoch(committee *protocol.Committee) {
 	t.committee, t.timing.committee, t.peers = committee, committee, ExtendList(t.peers, committee)
-	// Lane requests and responses of an earlier epoch are dropped, so the wait for them would measure no link.
-	for index := range t.peers {
-		t.peers[index].payloads.requestedAt = 0
-	}
 }
 
 // Self returns this replica's member.
@@ -181,7 +175,7 @@ func (t *Table) Tick(ownWriteDelay time.Duration, certified protocol.Sequence) {
 	previousWriteDelay := t.timing.ownWriteDelay
 	t.timing.updateEstimates(t, ownWriteDelay)
 	t.sampleReceptions()
-	t.updateQueueAllowance()
+	t.updateLinkBacklog()
 	t.updateDegradation(previousWriteDelay)
 	t.quorumClock.advance(t, elapsed)
 }

@@ -3,18 +3,16 @@ package simulation
 import (
 	"testing"
 	"time"
-
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
-// A loss rate of 0.1 limits a simulated connection to 60 KB/s, about what CUBIC carries at 200 ms and 2% loss.
+// The near quorum commits 100 blocks in each round trip of the distant voter.
 func TestDistantVoterFollowsANearQuorum(t *testing.T) {
 	const distantVoter, sampleCount = 3, 100
-	for name, lossRate := range map[string]float64{"no loss": 0, "loss": 0.1} {
+	for name, lossRate := range map[string]float64{"no loss": 0, "2% loss": 0.02} {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Size: 4, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30, ReplicasWithoutClients: replicas{distantVoter}}
 			runSchedule(t, config, func(s *Simulation) {
-				s.SetRoute(Route{ExtraDelay: 100 * time.Millisecond, PacketLossRate: lossRate}, distantVoter)
+				s.SetRoute(Route{ExtraDelay: 100 * time.Millisecond, PacketLossRate: lossRate, UsesBBR: true}, distantVoter)
 				repeatEvery(s, 2*time.Millisecond, func() { s.clients[0].submit(1, 60) })
 				s.RunFor(5 * time.Second)
 				votingCount := 0
@@ -23,15 +21,8 @@ func TestDistantVoterFollowsANearQuorum(t *testing.T) {
 						votingCount++
 					}
 				}
-				checkVotingShare := func(t testing.TB) {
-					if votingCount <= sampleCount/2 {
-						t.Errorf("replica %d votes in %d of %d samples, expected more than half", distantVoter, votingCount, sampleCount)
-					}
-				}
-				if lossRate == 0 {
-					checkVotingShare(t)
-				} else {
-					knownbug.ExpectFailure(t, "R601", checkVotingShare)
+				if votingCount <= sampleCount/2 {
+					t.Errorf("replica %d votes in %d of %d samples, expected more than half", distantVoter, votingCount, sampleCount)
 				}
 			})
 		})

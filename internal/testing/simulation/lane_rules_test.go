@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -113,7 +112,7 @@ func TestLeaderWithABusyLinkFetchesAWithheldBatchInTimeAfterADelay(t *testing.T)
 		obsolete := s.GetIdentity(origin).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, []*protocol.Request{newUnregisteredRequest(s, 0, 1, 50)})
 		repeatEvery(s, baseTimeout/10, func() { s.Inject(origin, leader, obsolete) })
 		s.RunFor(3 * baseTimeout)
-		knownbug.ExpectFailure(t, "R512", func(t testing.TB) { require.Equal(t, s.GetView(), 1) })
+		require.Equal(t, s.GetView(), 1)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 func newInventory(batch *protocol.Batch) *protocol.Inventory {
@@ -72,6 +71,6 @@ func TestPaymentBoundHoldsJustAfterBatchesWereDelayed(t *testing.T) {
 		s.Drop(MatchKinds(protocol.KindSuspect).SentBy(censors...))
 		keepLinksBusy(s, censors[0])
 		request := s.SaveRequest(0, 10*time.Second)
-		knownbug.ExpectFailure(t, "R680", func(t testing.TB) { checkPaymentBound(t, request) })
+		checkPaymentBound(t, request)
 	})
 }

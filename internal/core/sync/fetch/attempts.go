@@ -178,6 +178,7 @@ func (s *Scheduler) isSlow(a *attempt, outstandingSize int) bool {
 func (s *Scheduler) HandleConnectionReset(peer protocol.MemberID) {
 	s.updateBusyTime()
 	s.markJobsDue()
+	s.lanes[peer].progressAt = 0
 	for _, a := range s.attempts {
 		if a.peer == peer {
 			if a.state == inFlight {

@@ -86,15 +86,19 @@ func (l *testLink) Submit(_ environment.Queue, work, done func()) {
 }
 
 func (l *testLink) Send(to protocol.MemberID, message protocol.Message) {
-	request, isRequest := message.(*protocol.HistoryRequest)
-	if !isRequest {
-		if len(message.(*protocol.HeaderResponse).Headers) == 0 {
-			l.refusedIDs = append(l.refusedIDs, message.(*protocol.HeaderResponse).ID)
+	switch m := message.(type) {
+	case *protocol.HistoryRequest:
+		l.scheduleResponse(to, m)
+	case *protocol.HeaderResponse:
+		if len(m.Headers) == 0 {
+			l.refusedIDs = append(l.refusedIDs, m.ID)
 		} else {
 			l.servedCount++
 		}
-		return
 	}
+}
+
+func (l *testLink) scheduleResponse(to protocol.MemberID, request *protocol.HistoryRequest) {
 	l.requestedSize += int(request.SizeLimit)
 	delay := l.getDelay(to)
 	if l.roundTrip > 0 {

@@ -1,4 +1,4 @@
-// Package fetch carries every request for blocks, state and history. The Scheduler decides when to ask
+// Package fetch carries every request for lanes, blocks, state and history. The Scheduler decides when to ask
 // which peer, and the Server answers within a budget for each peer. Neither knows what the messages mean.
 // The package is deterministic and performs no I/O.
 package fetch

@@ -20,6 +20,8 @@ type Scheduler struct {
 	// jobs holds the unfinished jobs of each priority, oldest first.
 	jobs     [priorityCount][]*Job
 	attempts []*attempt
+	// lanes is indexed by member.
+	lanes []laneState
 	// handlingSize is the size of the responses that are being verified.
 	handlingSize int
 	// demotedUntil holds, by member, until when a peer that was slow or refused is asked last.
@@ -54,8 +56,9 @@ func NewScheduler(runtime environment.Runtime, table *peers.Table, getLeader fun
 	return s
 }
 
-// EnterEpoch makes the new members sources.
+// EnterEpoch makes the new members sources, and ends the lane requests, whose batches were those of the previous epoch.
 func (s *Scheduler) EnterEpoch() {
+	s.resetLanes()
 	s.demotedUntil = peers.ExtendList(s.demotedUntil, s.peers.Committee())
 	s.window.samples = peers.ExtendList(s.window.samples, s.peers.Committee())
 }

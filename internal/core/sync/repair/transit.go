@@ -31,7 +31,7 @@ func (t *transit) isDeliveryLate() bool {
 	var newestAt time.Duration
 	for sequence := decided; sequence > t.Chain.Tip().Sequence && decided-sequence < 2*chain.Window; sequence-- {
 		entry := t.Chain.GetDecidedEntry(sequence)
-		if entry == nil || t.Runtime.Now()-entry.AddedAt < timing.StatusInterval()+timing.Distance()+timing.GetQueueAllowance() {
+		if entry == nil || t.getDeliveryWait(entry) < timing.StatusInterval()+timing.Distance() {
 			continue
 		}
 		if newestAt = max(newestAt, entry.AddedAt); newestAt-entry.AddedAt < timing.StatusInterval() && slices.Contains(entry.Batches, nil) {
@@ -39,6 +39,15 @@ func (t *transit) isDeliveryLate() bool {
 		}
 	}
 	return false
+}
+
+// getDeliveryWait makes no allowance for a link that a replay fills. The pushes would pile up at a busy origin, and be
+// fetched again when the replay reaches them.
+func (t *transit) getDeliveryWait(entry *chain.Entry) time.Duration {
+	if t.Chain.IsBehind() {
+		return t.Runtime.Now() - entry.AddedAt
+	}
+	return t.Peers.Timing().GetPayloadWait(entry.AddedAt)
 }
 
 func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip().Sequence }
@@ -82,7 +91,8 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 		if !entry.IsReportedLate && !t.Chain.IsBehind() {
 			ordering.ReportLateBatches(missing)
 		}
-		entry.IsReportedLate, wait = true, wait+max(min(timing.GetBroadcastTime(missingSize), maxSendTime), timing.GetQueueAllowance())
+		entry.IsReportedLate = true
+		wait += min(timing.GetBroadcastTime(missingSize), maxSendTime) + timing.GetQueueAllowance(t.Runtime.Now()-entry.ProposedAt)
 	}
 	if wait <= 0 || !isExpected {
 		return false

@@ -1,0 +1,47 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+)
+
+const (
+	// maxLagRoundTrips is by how much a block may trail its certificate on a link with packet loss: two retransmissions,
+	// and a fetch of its header and of its batches.
+	maxLagRoundTrips = 4
+	// maxLagBlockCount bounds that lag in blocks.
+	maxLagBlockCount = 8 * Window
+)
+
+// decisionTime is when the commit certificate for a sequence arrived.
+type decisionTime struct {
+	sequence protocol.Sequence
+	at       time.Duration
+}
+
+func (c *Chain) recordDecision(sequence protocol.Sequence) {
+	if count := len(c.decisionTimes); count > 0 && c.decisionTimes[count-1].sequence >= sequence {
+		c.decisionTimes = nil // A new epoch has voided the blocks after the last one of its predecessor.
+	}
+	c.decisionTimes = append(c.decisionTimes, decisionTime{sequence: sequence, at: c.runtime.Now()})
+	for c.decisionTimes[0].sequence+maxLagBlockCount < sequence {
+		c.decisionTimes = c.decisionTimes[1:]
+	}
+}
+
+// IsBehind reports whether this replica is too far from the decided block to prepare. A near quorum commits more than
+// Window blocks while a distant link repairs one lost packet, so the lag must also exceed a few round trips.
+func (c *Chain) IsBehind() bool {
+	return c.hasBacklog || c.GetDecidedID().Sequence-c.tip.Sequence > Window && !c.wasTipDecidedRecently()
+}
+
+// wasTipDecidedRecently takes the time of the last certificate at or below the tip, so that it is false within a gap.
+func (c *Chain) wasTipDecidedRecently() bool {
+	count, _ := slices.BinarySearchFunc(c.decisionTimes, c.tip.Sequence+1, func(d decisionTime, sequence protocol.Sequence) int {
+		return cmp.Compare(d.sequence, sequence)
+	})
+	return count > 0 && c.runtime.Now()-c.decisionTimes[count-1].at < maxLagRoundTrips*c.timing.Distance()
+}
