@@ -53,8 +53,10 @@ type Timing struct {
 	distance, roundTrip, meanRoundTrip time.Duration
 	ownWriteDelay, writeDelay          time.Duration
 	throughput                         throughput
-	// linkBacklog is the result of GetLinkBacklog. linkFullAt is the last tick at which it showed a full link, or 0.
-	linkBacklog, linkFullAt time.Duration
+	// linkBacklog is the result of GetLinkBacklog. backloggedAt is the last tick at which it exceeded a tick.
+	linkBacklog, backloggedAt time.Duration
+	// fullTicks holds the times of the latest ticks at which the link was full, oldest first.
+	fullTicks []time.Duration
 }
 
 // StatusInterval returns the period of heartbeats and retransmission.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -8,6 +9,9 @@ import (
 
 // maxQueueTimeouts bounds the queue allowance, in base timeouts. The transport drops a batch that it cannot send sooner.
 const maxQueueTimeouts = 8
+
+// retransmissionRoundTrips is the backlog that one lost packet can cause on an idle link.
+const retransmissionRoundTrips = 2
 
 // ReceptionSource describes the connection of one class from peer. size grows with each byte of a message that
 // arrives, also of an incomplete one. drainedSize is size as of the last moment at which no message was incomplete.
@@ -73,27 +77,36 @@ func (t *Table) updateLinkBacklog() {
 		return -max(t.getBacklog(&peer.receptions[protocol.ClassBatch]), t.getBacklog(&peer.receptions[protocol.ClassBulk])), true
 	})
 	t.timing.linkBacklog = -negated
-	if t.timing.linkBacklog > t.timing.TickInterval() {
-		t.timing.linkFullAt = t.tickedAt
+	tick := t.timing.TickInterval()
+	if t.timing.linkBacklog > tick {
+		t.timing.backloggedAt = t.tickedAt
 	}
+	if t.timing.linkBacklog <= tick+retransmissionRoundTrips*t.timing.distance {
+		return
+	}
+	t.timing.fullTicks = append(t.timing.fullTicks, t.tickedAt)
+	maxCount := int(maxQueueTimeouts * t.committee.BaseTimeout / tick)
+	t.timing.fullTicks = t.timing.fullTicks[max(len(t.timing.fullTicks)-maxCount, 0):]
 }
 
 // GetLinkBacklog returns the (f+1)-th longest backlog among the voters, which a correct voter's connection reaches.
 // Statuses pass the queues of payloads, so round trips do not show it.
 func (t *Timing) GetLinkBacklog() time.Duration { return t.linkBacklog }
 
-// GetQueueAllowance returns the part of a wait for a batch that does not count, because the batch may have been queued:
-// all of it up to the last moment at which the link was full. A wait that began after that moment gets none.
+// GetQueueAllowance returns for how much of wait, which lasts until now, the link was full. That time does not count
+// towards the leader's deadline, and no earlier queue does.
 func (t *Timing) GetQueueAllowance(wait time.Duration) time.Duration {
-	if t.linkFullAt == 0 {
-		return 0
-	}
-	sinceFull := t.clock.Now() - t.linkFullAt
-	return min(max(wait-sinceFull, 0), maxQueueTimeouts*t.committee.BaseTimeout)
+	earlierCount, _ := slices.BinarySearch(t.fullTicks, t.clock.Now()-wait)
+	return min(time.Duration(len(t.fullTicks)-earlierCount)*t.TickInterval(), max(wait, 0))
 }
 
-// GetPayloadWait returns the time since a batch was first expected, less the queue allowance.
+// GetPayloadWait returns for how long a batch that is expected since expectedAt has been missing without an explanation.
+// It may be queued while the link has a backlog of over a tick, so each such tick restarts the wait,
+// during its first maxQueueTimeouts.
 func (t *Timing) GetPayloadWait(expectedAt time.Duration) time.Duration {
-	wait := t.clock.Now() - expectedAt
-	return wait - t.GetQueueAllowance(wait)
+	startedAt := expectedAt
+	if t.backloggedAt > expectedAt {
+		startedAt = min(t.backloggedAt, expectedAt+maxQueueTimeouts*t.committee.BaseTimeout)
+	}
+	return t.clock.Now() - startedAt
 }

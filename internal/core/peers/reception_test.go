@@ -50,6 +50,8 @@ func TestQueueAllowanceNeedsABacklogAtACorrectPeer(t *testing.T) {
 	runFor(time.Second, connectionBacklogged, connectionBacklogged, connectionTimely)
 	require.Equal(t, table.timing.GetLinkBacklog(), time.Second)
 	require.Equal(t, table.timing.GetQueueAllowance(time.Second).Round(100*time.Millisecond), time.Second)
+
+	runFor(10*time.Second, connectionBacklogged, connectionBacklogged, connectionTimely)
 	require.Equal(t, table.timing.GetQueueAllowance(time.Hour), maxQueueTimeouts*table.committee.BaseTimeout)
 }
 

@@ -13,9 +13,8 @@ import (
 
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
-	"p99_slow_uplink.json": "R15",
-	"rejoin_4_mbit.json":   "R8",
-	"rejoin_lossy_31.json": "R8",
+	"p99_slow_uplink_second_seed.json": "R15",
+	"rejoin_lossy_31.json":             "R8",
 }
 
 func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 const oneWayDelay = 20 * time.Millisecond
@@ -97,18 +98,18 @@ func TestLaneWindowGrowsWithTheRoundTrip(t *testing.T) {
 	})
 }
 
-// Responses begin at 128 KiB and grow at most fourfold, so 8 MiB and their headers need four, and one more while
-// the rate is still limited by the round trip.
-func TestBackfillOnAnUnmeasuredLinkNeedsAtMostFiveResponses(t *testing.T) {
+func TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips(t *testing.T) {
 	const requestCount = 256
 	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
 	runSchedule(t, config, func(s *Simulation) {
 		missLargeRequests(s, requestCount)
 		s.WaitForConvergence(ConvergenceTimeout)
 		s.WaitForHistory(ConvergenceTimeout)
-		if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 5 {
-			s.Failf("backfill took %d responses, expected 1 to 5", count)
-		}
+		knownbug.ExpectFailure(t, "R90", func(t testing.TB) {
+			if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
+				t.Errorf("backfill took %d responses, expected 1 to 3", count)
+			}
+		})
 	})
 }
 

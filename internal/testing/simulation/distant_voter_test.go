@@ -3,16 +3,24 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
-// The near quorum commits 100 blocks in each round trip of the distant voter.
+// A loss rate of 0.1 limits a simulated connection to 60 KB/s, about what CUBIC carries at 200 ms and 2% loss.
 func TestDistantVoterFollowsANearQuorum(t *testing.T) {
 	const distantVoter, sampleCount = 3, 100
-	for name, lossRate := range map[string]float64{"no loss": 0, "2% loss": 0.02} {
+	for name, route := range map[string]Route{
+		"no loss":          {},
+		"2% loss":          {PacketLossRate: 0.02},
+		"2% loss with BBR": {PacketLossRate: 0.02, UsesBBR: true},
+		"10% loss":         {PacketLossRate: 0.1},
+	} {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Size: 4, CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 30, ReplicasWithoutClients: replicas{distantVoter}}
 			runSchedule(t, config, func(s *Simulation) {
-				s.SetRoute(Route{ExtraDelay: 100 * time.Millisecond, PacketLossRate: lossRate, UsesBBR: true}, distantVoter)
+				route.ExtraDelay = 100 * time.Millisecond
+				s.SetRoute(route, distantVoter)
 				repeatEvery(s, 2*time.Millisecond, func() { s.clients[0].submit(1, 60) })
 				s.RunFor(5 * time.Second)
 				votingCount := 0
@@ -21,8 +29,15 @@ func TestDistantVoterFollowsANearQuorum(t *testing.T) {
 						votingCount++
 					}
 				}
-				if votingCount <= sampleCount/2 {
-					t.Errorf("replica %d votes in %d of %d samples, expected more than half", distantVoter, votingCount, sampleCount)
+				checkVotingShare := func(t testing.TB) {
+					if votingCount <= sampleCount/2 {
+						t.Errorf("replica %d votes in %d of %d samples, expected more than half", distantVoter, votingCount, sampleCount)
+					}
+				}
+				if route.PacketLossRate < 0.1 {
+					checkVotingShare(t)
+				} else {
+					knownbug.ExpectFailure(t, "R601", checkVotingShare)
 				}
 			})
 		})

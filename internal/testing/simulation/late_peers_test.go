@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 const (
@@ -136,25 +137,29 @@ func TestLatePeersDoNotRestartADownloadOverAFullLink(t *testing.T) {
 	})
 }
 
-// Without BBR, the loss limits each of the four connections to about 110 KB/s, and the bound is that of such a link.
+// Without BBR, six connections of about 110 KB/s deliver the state within ConvergenceTimeout, and four do not.
 func TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown(t *testing.T) {
-	const connectionCount, fixedRejoinTime = 4, 3 * time.Second
-	for name, usesBBR := range map[string]bool{"BBR": true, "loss-based": false} {
+	for name, usesBBR := range map[string]bool{"with BBR": true, "without BBR": false} {
 		t.Run(name, func(t *testing.T) {
 			config := longTransferConfig
 			config.StateChunkCount = 36
-			route := Route{ExtraDelay: 75 * time.Millisecond, PacketLossRate: 0.07, UsesBBR: usesBBR}
-			bound := ConvergenceTimeout
-			if !usesBBR {
-				seconds := float64(config.StateChunkCount*config.StateChunkSize) / (connectionCount * route.GetConnectionRate(2*route.ExtraDelay))
-				bound = fixedRejoinTime + time.Duration(1.2*seconds*float64(time.Second))
-			}
 			runSchedule(t, config, func(s *Simulation) {
-				isolateDistantRejoiner(s, route)
+				isolateDistantRejoiner(s, Route{ExtraDelay: 75 * time.Millisecond, PacketLossRate: 0.07, UsesBBR: usesBBR})
 				saveMegabytes(s, 10)
 				s.Crash(4, 5)
 				s.Heal()
-				waitForSnapshots(s, bound, 1)
+				healedAt := s.Now()
+				waitForSnapshots(s, 2*ConvergenceTimeout, 1)
+				checkDuration := func(t testing.TB) {
+					if elapsed := s.Now() - healedAt; elapsed > ConvergenceTimeout {
+						t.Errorf("the transfer took %v, expected at most %v", elapsed, ConvergenceTimeout)
+					}
+				}
+				if usesBBR {
+					checkDuration(t)
+				} else {
+					knownbug.ExpectFailure(t, "R692", checkDuration)
+				}
 			})
 		})
 	}

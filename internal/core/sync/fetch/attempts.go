@@ -42,6 +42,15 @@ type attempt struct {
 	// progressAt is when bytes last arrived from peer, or for an earlier request, whose response may be ahead in the
 	// queue of the link. It is at least sentAt.
 	progressAt time.Duration
+	// isOvertaken is set once a much later request was answered. That disproves the queue, so only bytes from peer count then.
+	isOvertaken bool
+}
+
+// probe is the state of scheduleProbe.
+type probe struct {
+	isDue       bool
+	count       int
+	scheduledAt time.Duration
 }
 
 // getTimeout returns how long a correct peer may take for a response that shares the link with others, size bytes in all.
@@ -102,6 +111,7 @@ func (s *Scheduler) Tick() {
 	s.forgetOutdatedEstimates()
 	s.updateProgress()
 	s.checkTimeouts()
+	s.scheduleProbe()
 	s.attempts = slices.DeleteFunc(s.attempts, func(a *attempt) bool { return a.state == abandoned && a.job.isFinished })
 }
 
@@ -121,10 +131,30 @@ func (s *Scheduler) forgetOutdatedEstimates() {
 func (s *Scheduler) updateProgress() {
 	var latestAt time.Duration
 	for _, a := range s.attempts {
-		if a.state != abandoned {
-			latestAt = max(latestAt, s.peers.GetProgressAt(a.peer, protocol.ClassBulk))
+		if a.state == abandoned {
+			continue
+		}
+		ownAt := s.peers.GetProgressAt(a.peer, protocol.ClassBulk)
+		latestAt = max(latestAt, ownAt)
+		a.progressAt = max(a.progressAt, ownAt)
+		if !a.isOvertaken {
 			a.progressAt = max(a.progressAt, latestAt)
 		}
+	}
+}
+
+// scheduleProbe lets one request exceed the window if requests have timed out and no response completes. A faulty peer
+// that sends one byte at a time looks like a thin link, until the probe overtakes the silent requests. Each probe lengthens
+// the wait for the next, so they cease on a link that is really thin.
+func (s *Scheduler) scheduleProbe() {
+	now := s.runtime.Now()
+	if !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.state == timedOut && !a.isOvertaken }) {
+		s.probe = probe{scheduledAt: now}
+		return
+	}
+	interval := time.Duration(s.probe.count+1) * maxSilenceTimeouts * s.peers.Committee().BaseTimeout
+	if !s.probe.isDue && now-max(s.probe.scheduledAt, s.respondedAt) > interval {
+		s.probe = probe{isDue: true, count: s.probe.count + 1, scheduledAt: now}
 	}
 }
 

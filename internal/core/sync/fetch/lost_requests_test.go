@@ -48,13 +48,21 @@ func TestLargeLostRequestDoesNotDelayARejoinBeyondItsBound(t *testing.T) {
 	}
 }
 
-// The two responses take 17 s, and the second peer is silent for half of that.
-func TestArrivingResponsesKeepTheWindowClosed(t *testing.T) {
-	link := newTestLink(t, 4, 30_000)
-	link.startJob(PriorityState, initialWindowSize-1)
-	link.startJob(PriorityState, initialWindowSize)
-	link.runFor(8 * time.Second)
-	require.Equal(t, link.requestedSize, 2*initialWindowSize-1)
+// The first response takes 33 s. Probes follow after 1, 3, 6 and 10 s.
+func TestArrivingResponseKeepsTheWindowClosedExceptForProbes(t *testing.T) {
+	const probeSize = 1000
+	link := newTestLink(t, 7, 32_000)
+	for range 3 {
+		link.startJob(PriorityState, MaxRequestSize)
+	}
+	link.runUntil(func() bool { return link.requestedSize == 3*MaxRequestSize })
+	for range 100 {
+		link.startJob(PriorityState, probeSize)
+	}
+	link.runFor(12 * time.Second)
+	if actual := (link.requestedSize - 3*MaxRequestSize) / probeSize; actual < 1 || actual > 4 {
+		t.Errorf("%d further requests were sent, expected 1 to 4 probes", actual)
+	}
 }
 
 func TestResetRepeatsARequestWithoutATimeout(t *testing.T) {
@@ -65,4 +73,23 @@ func TestResetRepeatsARequestWithoutATimeout(t *testing.T) {
 	link.scheduler.HandleConnectionReset(job.askedPeers[0])
 	link.runFor(link.table.Timing().TickInterval())
 	require.Equal(t, job.IsRunning(), false)
+}
+
+func TestPeerThatTricklesBytesDoesNotHideLostRequests(t *testing.T) {
+	link := newTestLink(t, 7, 100_000_000)
+	loseRequests := func(protocol.MemberID) time.Duration { return never }
+	link.getDelay = loseRequests
+	faultyPeer := link.startJob(PriorityLive, 1000).askedPeers[0]
+	link.trickleBytes(faultyPeer, never)
+	delayPeers(link, never, faultyPeer)
+	link.runFor(2 * time.Second)
+	link.getDelay = loseRequests
+	for range 4 {
+		link.startJob(PriorityState, initialWindowSize/2)
+	}
+	link.runFor(2 * time.Second)
+	delayPeers(link, never, faultyPeer)
+	if actual := link.fetchState(1_000_000); actual > 4*time.Second {
+		t.Errorf("the jobs ended %s after the loss, expected at most 4s", actual)
+	}
 }

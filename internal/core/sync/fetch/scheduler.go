@@ -27,7 +27,10 @@ type Scheduler struct {
 	// demotedUntil holds, by member, until when a peer that was slow or refused is asked last.
 	demotedUntil []time.Duration
 	lastPeer     protocol.MemberID
-	lastID       uint64
+	probe        probe
+	// respondedAt is when the last response arrived.
+	respondedAt time.Duration
+	lastID      uint64
 
 	// These are set by each event that may allow a request.
 	areRequestsDue, areRepeatsDue bool
@@ -107,7 +110,7 @@ func (s *Scheduler) HasRoom(priority Priority) bool {
 
 func (s *Scheduler) isWindowOpen(priority Priority) bool {
 	count, size := s.measureOutstanding(priority)
-	return (size < s.window.size || count < s.window.getConnectionCount()) &&
+	return (size < s.window.size || count < s.window.getConnectionCount() || s.probe.isDue) &&
 		(priority == PriorityLive || s.handlingSize < maxWindowSize)
 }
 
@@ -183,6 +186,7 @@ func (s *Scheduler) sendRequest(j *Job, peer protocol.MemberID, request protocol
 		s.attempts = slices.Delete(s.attempts, index, index+1)
 	}
 	s.attempts = append(s.attempts, sent)
+	s.probe.isDue = false
 	j.wasSent = true
 	j.askedPeers = append(j.askedPeers, peer)
 	request.GetFetchID().ID = sent.id
@@ -199,8 +203,12 @@ func (s *Scheduler) HandleResponse(from protocol.MemberID, response protocol.Fet
 	s.markJobsDue()
 	a, j := s.attempts[index], s.attempts[index].job
 	s.attempts = slices.Delete(s.attempts, index, index+1)
+	s.respondedAt = s.runtime.Now()
 	for _, later := range s.attempts[index:] {
-		later.progressAt = s.runtime.Now()
+		later.progressAt = s.respondedAt
+	}
+	for _, earlier := range s.attempts[:index] {
+		earlier.isOvertaken = earlier.isOvertaken || earlier.sentAt+s.timing.NetworkTimeout() < a.sentAt
 	}
 	if j.isFinished {
 		s.statistics.ReceivedBytes += uint64(a.size)

@@ -118,6 +118,9 @@ func (s *Scheduler) getPeerCost(peer protocol.MemberID, j *Job) (cost int) {
 	} else if j.Priority == PriorityBackfill && until > 0 && s.runtime.Now() < until+backfillDemotionTimeouts*s.peers.Committee().BaseTimeout {
 		cost += unprovenCost
 	}
+	if s.probe.isDue && s.peers.GetBacklog(peer, protocol.ClassBulk) > 0 {
+		cost += demotedCost // A probe can overtake nothing on that connection.
+	}
 	if j.lostTimeouts >= 1 && s.window.samples[peer].lowest == 0 {
 		cost += unprovenCost
 	}

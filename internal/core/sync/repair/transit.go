@@ -86,13 +86,14 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	if entry.Block.Sequence <= t.Chain.GetCertifiedID().Sequence {
 		maxSendTime = 2 * timing.StatusInterval()
 	}
-	wait := entry.ProposedAt + t.Peers.GetProposalLag(t.Peers.Committee().Leader(entry.Block.View)) - t.Runtime.Now()
+	proposalLag := t.Peers.GetProposalLag(t.Peers.Committee().Leader(entry.Block.View))
+	wait := entry.ProposedAt + proposalLag - t.Runtime.Now()
 	if wait <= 0 || !isExpected {
 		if !entry.IsReportedLate && !t.Chain.IsBehind() {
 			ordering.ReportLateBatches(missing)
 		}
 		entry.IsReportedLate = true
-		wait += min(timing.GetBroadcastTime(missingSize), maxSendTime) + timing.GetQueueAllowance(t.Runtime.Now()-entry.ProposedAt)
+		wait = proposalLag + min(timing.GetBroadcastTime(missingSize), maxSendTime) - timing.GetPayloadWait(entry.ProposedAt)
 	}
 	if wait <= 0 || !isExpected {
 		return false
