@@ -21,3 +21,5 @@ once before the allowance has faded, within 32 s. If all links were, the followe
 
 **Independent check.** Of four processes under load, one hid its batches from every leader, and the others were killed or paused 18 times. A correct leader missed a deadline only while a
 second replica was paused, and no payment waited over 1.5 s. [R680](r680-bound-after-late-batches.md) lists three more failed attempts at what remains.
+
+**Fixed since** by [measuring the progress of connections](../progress-timeouts.md). The test is now an ordinary one.

@@ -21,3 +21,5 @@ The adaptive pacing lapsed about every 13 s, for a reason that was not found. It
 Fixed intervals cost every cluster that latency. None shortened the commit gap, so none was kept. Several connections to a peer were not tried; see [R692](r692-few-lossy-connections.md).
 
 **Test.** `TestDistantVoterFollowsANearQuorum` is expected to fail with loss, where the replica votes in 1 of 100 samples. Without loss it votes in all.
+
+**Narrowed since** by [BBR and the new fetcher](../progress-timeouts.md#still-open).

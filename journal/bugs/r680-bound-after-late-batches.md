@@ -1,4 +1,4 @@
-# Open: the queue allowance outlasts the queue, and faulty leaders gain it
+# The queue allowance outlasts the queue, and faulty leaders gain it
 
 **Found by** an independent check of [R311](r311-view-changes-under-a-backlog.md), whose cost had become a new exception to the [bounds](../../docs/timing.md#bounds). It was shown in the simulator only.
 
@@ -16,3 +16,5 @@ In a variant it waited 9.3 s, still 5.3 s when submitted 16 s later, and 3.7 s w
 The last two bring back [R7](r7-duplicates-on-full-links.md), which needs no faulty replica.
 
 **Test.** `TestPaymentBoundHoldsJustAfterBatchesWereDelayed`, an expected failure.
+
+**Fixed since** by [measuring the progress of connections](../progress-timeouts.md). The test is now an ordinary one.

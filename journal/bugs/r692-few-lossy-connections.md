@@ -16,3 +16,5 @@ every release rejects a message on another class's connection, and the chunks wo
 A fix takes several connections to a peer, or a congestion control that tolerates loss: with BBR, the [same link](r5-slow-connections.md) needed 1.4 s with six peers.
 
 **Test.** `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown` is expected to fail. It takes 12.6 s, and 9.9 s with all peers.
+
+**Narrowed since** by [BBR and the new fetcher](../progress-timeouts.md#still-open).

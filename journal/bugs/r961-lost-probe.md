@@ -1,4 +1,4 @@
-# A large lost request still delays the next probe (open)
+# A large lost request still delays the next probe
 
 **Found by** tests of the fix for [R960](r960-lost-requests.md), in the link model only.
 
@@ -8,3 +8,5 @@ A reconnection, or a peer that becomes unreachable, ends the wait. The scheduler
 **No fix was built.** A shorter wait sends copies faster than a thin link delivers them, as in [R20](r20-expired-requests.md). The transport would have to report partial responses.
 
 **Test.** `TestLostProbeDoesNotDelayARejoinBeyondItsBound` is expected to fail.
+
+**Fixed since** by [measuring the progress of connections](../progress-timeouts.md). The test is now an ordinary one.

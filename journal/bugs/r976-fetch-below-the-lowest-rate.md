@@ -1,4 +1,4 @@
-# A fetch may not end on a link below 26 KB/s (open)
+# A fetch may not end on a link below 26 KB/s
 
 **Found by** tests of the fix for [R960](r960-lost-requests.md), in the link model only. That model has an unlimited queue.
 
@@ -11,3 +11,5 @@ The queue of a slower link grows until each response arrives over 10 s after its
 It only moves the threshold. Losses also lower the measured rate, so lost requests on a fast link could occupy the window up to eight times as long, which is the cause of R960 and [R961](r961-lost-probe.md).
 
 **Test.** `TestFetchEndsOnALinkBelowTheLowestAssumedRate` is expected to fail.
+
+**Fixed since** by [measuring the progress of connections](../progress-timeouts.md). The test is now an ordinary one.

@@ -13,6 +13,9 @@ const maxQueueTimeouts = 8
 // retransmissionRoundTrips is the backlog that one lost packet can cause on an idle link.
 const retransmissionRoundTrips = 2
 
+// queueCount is the number of queues for which a commit may wait in turn: the leader's and a voter's. A replica sees one.
+const queueCount = 2
+
 // ReceptionSource describes the connection of one class from peer. size grows with each byte of a message that
 // arrives, also of an incomplete one. drainedSize is size as of the last moment at which no message was incomplete.
 // A new connection starts both again.
@@ -84,7 +87,14 @@ func (t *Table) updateLinkBacklog() {
 	if t.timing.linkBacklog <= tick+retransmissionRoundTrips*t.timing.distance {
 		return
 	}
-	t.timing.fullTicks = append(t.timing.fullTicks, t.tickedAt)
+	// The link has been full since the backlog began.
+	firstAt := t.tickedAt - t.timing.linkBacklog
+	if count := len(t.timing.fullTicks); count > 0 {
+		firstAt = max(firstAt, t.timing.fullTicks[count-1]+tick)
+	}
+	for at := firstAt; at <= t.tickedAt; at += tick {
+		t.timing.fullTicks = append(t.timing.fullTicks, at)
+	}
 	maxCount := int(maxQueueTimeouts * t.committee.BaseTimeout / tick)
 	t.timing.fullTicks = t.timing.fullTicks[max(len(t.timing.fullTicks)-maxCount, 0):]
 }
@@ -93,11 +103,12 @@ func (t *Table) updateLinkBacklog() {
 // Statuses pass the queues of payloads, so round trips do not show it.
 func (t *Timing) GetLinkBacklog() time.Duration { return t.linkBacklog }
 
-// GetQueueAllowance returns for how much of wait, which lasts until now, the link was full. That time does not count
-// towards the leader's deadline, and no earlier queue does.
+// GetQueueAllowance returns the part of wait, which lasts until now, that does not count towards the leader's deadline:
+// queueCount times as long as the link was full within it. No earlier queue adds to it.
 func (t *Timing) GetQueueAllowance(wait time.Duration) time.Duration {
 	earlierCount, _ := slices.BinarySearch(t.fullTicks, t.clock.Now()-wait)
-	return min(time.Duration(len(t.fullTicks)-earlierCount)*t.TickInterval(), max(wait, 0))
+	fullTime := time.Duration(len(t.fullTicks)-earlierCount) * t.TickInterval()
+	return min(queueCount*fullTime, max(wait, 0), maxQueueTimeouts*t.committee.BaseTimeout)
 }
 
 // GetPayloadWait returns for how long a batch that is expected since expectedAt has been missing without an explanation.
