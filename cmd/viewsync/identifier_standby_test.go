@@ -4,23 +4,76 @@ import (
 	"os/exec"
 	"testing"
 
-	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
+
+// restartGatewayAsStandby starts an upgraded paying gateway of member 0, which pays the ID "saved". It returns a client
+// of the released gateway.
+func (c *releasedCluster) restartGatewayAsStandby(t *testing.T) *api.Client {
+	c.killGateway()
+	upgraded := startGatewayProcess(t, c.Cluster)
+	_, err := submitByHTTP(newTestContext(t), upgraded.client, "saved")
+	require.NoError(t, err)
+	startProcess(t, exec.CommandContext(t.Context(), c.release, c.getArguments(0, "gateway")...))
+	return openGatewayClient(t, c.Cluster, 0)
+}
 
 func TestReleasedStandbyPassesNoNewUncleanID(t *testing.T) {
 	c := startReleasedCluster(t)
 	ctx := newTestContext(t)
-	c.killGateway()
-	upgraded := startGatewayProcess(t, c.Cluster)
-	_, err := submitByHTTP(ctx, upgraded.client, "saved")
+	_, err := submitByHTTP(ctx, openGatewayClient(t, c.Cluster, 0), "padded ")
 	require.NoError(t, err)
-	startProcess(t, exec.CommandContext(t.Context(), c.release, c.getArguments(0, "gateway")...))
-	standby := openGatewayClient(t, c.Cluster, 0)
+	standby := c.restartGatewayAsStandby(t)
+	malformed := api.Result{Status: payment.StatusRejected, Reason: payment.ReasonMalformed.String()}
 
-	repeat, err := submitByHTTP(ctx, standby, "saved")
+	for _, paymentID := range []string{"saved", "saved ", "padded ", "padded"} {
+		repeat, err := submitByHTTP(ctx, standby, paymentID)
+		require.NoError(t, err)
+		require.Equal(t, repeat.Status, payment.StatusSettled)
+		require.Equal(t, repeat.Repeated, true)
+	}
+	for _, paymentID := range []string{"new ", "new ", "NULL"} {
+		refusal, err := submitByHTTP(ctx, standby, paymentID)
+		require.NoError(t, err)
+		require.Equal(t, refusal.Result, malformed)
+	}
+
+	var batch []api.Payment
+	for _, paymentID := range []string{"x ", "x", " x"} {
+		batch = append(batch, api.NewPayment(newEuroTransfer(paymentID), payment.Currency{Code: "EUR", Exponent: 2}))
+	}
+	outcomes, err := standby.SubmitBatch(ctx, batch)
 	require.NoError(t, err)
-	require.Equal(t, repeat.Repeated, true)
-	_, err = submitByHTTP(ctx, standby, "new ")
-	knownbug.ExpectFailure(t, "W1105", func(t testing.TB) { require.ErrorContains(t, err, "trailing spaces") })
+	require.Equal(t, outcomes[0].Result, malformed)
+	require.Equal(t, outcomes[1].Status, payment.StatusSettled)
+	require.Equal(t, outcomes[2].Result, malformed)
+	corrected, err := submitByHTTP(ctx, standby, "new")
+	require.NoError(t, err)
+	require.Equal(t, corrected.Status, payment.StatusSettled)
+	// The IDs "padded ", "saved", "x" and "new" have each paid 1.00.
+	requireContains(t, c.runCommand(1, "accounts show "+payment.GenerateAccount(1, 4).ID), `"10000004.00"`)
+}
+
+func TestReleasedStandbyPassesNoFundingWithANewUncleanID(t *testing.T) {
+	c := startReleasedCluster(t)
+	ctx := newTestContext(t)
+	c.decideProposal("motion settlement-agent 0", 1, 2, 3)
+	account := payment.GenerateAccount(1, 4).ID
+	var outcome api.Outcome
+	newFundingRequest := func(paymentID string) *api.Request {
+		return api.NewPaymentRequest(&api.Payment{ID: paymentID, Purpose: "funding", Creditor: account, Amount: "1.00"}, &outcome)
+	}
+	standby := c.restartGatewayAsStandby(t)
+	for _, paymentID := range []string{"rtgs-17", "rtgs-17 "} {
+		require.NoError(t, standby.SendWithRetries(ctx, newFundingRequest(paymentID)))
+		require.Equal(t, outcome.Status, payment.StatusSettled)
+	}
+
+	// The standby repeats its call until the timeout, which is long enough for a takeover from a stalled payer.
+	unclean := newFundingRequest("rtgs-18 ")
+	unclean.SetParameter("timeout_ms", "4000")
+	require.ErrorContains(t, standby.Send(ctx, unclean), "outcome unknown")
+	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000002.00"`)
 }

@@ -196,7 +196,12 @@ func (r *StandbyRequest) submitItems(ctx context.Context, received *probe) ([]di
 		outcome, err := r.term.ChangeStatus(ctx, call.items[0], attempt)
 		return []dispatch.Outcome{outcome}, err
 	}
-	return r.term.Submit(ctx, dispatch.NewRows(call.items...), attempt)
+	// The standby has no rule for new IDs, and no response makes it refuse a whole request as invalid.
+	rows := dispatch.NewRows(call.items...)
+	if err := r.term.RefuseInvalidNewIDs(ctx, rows); err != nil {
+		return nil, err
+	}
+	return r.term.Submit(ctx, rows, attempt)
 }
 
 func (r *StandbyRequest) findExpiringDuplicates(ctx context.Context, items [][]byte) ([]dispatch.Outcome, error) {

@@ -169,7 +169,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 // checkNewIDs applies payment.ValidateNewPaymentID to each ID, unless an earlier release has saved it in exactly that spelling.
 func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transfers) error {
 	for index := range submitted.payments {
-		violation := payment.ValidateNewPaymentID(submitted.payments[index].ID)
+		violation := submitted.rows[index].ValidateNewID()
 		if violation == nil {
 			continue
 		}
@@ -183,9 +183,6 @@ func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transf
 		}
 		if isSaved {
 			continue
-		}
-		if submitted.payments[index].IsLiquidity() {
-			violation = fmt.Errorf("%w; if another agent may have sent this transfer, find it in an export, since another spelling would execute it again", violation)
 		}
 		// A superseded term may lack the payment.
 		return cmp.Or(term.Confirm(ctx), submitted.newRowError(index, violation))
