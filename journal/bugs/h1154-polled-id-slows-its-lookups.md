@@ -19,6 +19,8 @@ These are single runs on four shared cores, with the outbox on tmpfs. From 1 s o
 
 - **Read only the end of the bucket.** One checksum covers all entries of a bucket, and the payment that holds the ID may be anywhere among them.
   This needs another index format.
+- **Stream the bucket in chunks.** That bounds the memory, but the time still grows with the records. It also needs a merge of both keys' entries
+  across all runs, on the read path of every payment.
 - **Reuse the latest record** if it is later than the start of the term, the last issued fencing token and the last day's close, and order only a
   confirmation. That also ends the growth of the outbox and of history, so it is the better fix. It is unsafe as the dispatcher stands: a superseded term
   raises its latest sequence on a balance read, and can then issue a token that is later than its successor's record. A late copy with that token would pay after
