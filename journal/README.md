@@ -12,6 +12,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Short timeouts against spurious view changes](short-timeouts.md)
 - [View timeouts that follow failed views alone](view-timeout-backoff.md)
 - [Waits that no timeout rule can avoid](inherent-timing-bounds.md)
+- [Independent check of the new view timeouts and fetcher](timing-review.md)
 - [Tuning ignored a voted `base_timeout`](tuning-after-a-timeout-vote.md)
 - [A fixed leader order, a shuffled one, or demotion](leader-order.md)
 - [Leader placement](leader-placement.md)
@@ -42,6 +43,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Dialing, epochs in the handshake, and thin links](dialing.md)
 - [Serving follows the uplink, and peers share the CPU](uplink-pacing.md)
 - [Compressed batches against none](compression.md)
+- [Fetching by progress instead of by guesses](progress-timeouts.md)
 
 ## Members and versions
 

@@ -22,3 +22,22 @@ rejoin at 100 ms and 1% loss (R1011) had no test on real processes.
 
 `bench` first learned of removed members from the epoch proofs in the members' directories. Its test then failed in 3 of 8 runs on a busy machine, most likely because replicas write
 those proofs in the background. It now asks the replicas.
+
+## First results
+
+docs/performance.md has the tables: the gateways at 2d5a7ef6, before the new fetcher, and the links with that fetcher, before its last change of the deadline.
+In the three runs on a quiet host, single payments had a p99 of 1,458 ms with v0.4.0, and 1,928 and 2,032 ms with this build, although a gateway's cost did not rise.
+That may be noise in an overloaded system, or the cost of BBR; it was not isolated.
+
+Of the 18 link scenarios, 13 pass, against 7 with v0.4.0. In three of the four that fail at 250 ms, the replica was active and voting after 10 s, but 140 to 250 blocks behind.
+One retransmission takes longer than the 250 ms that the definition of a rejoin allows, so no replica that follows over a lossy TCP connection of that length may be able to meet it. That is a guess.
+
+The table that these replaced compared v0.4.0 ("this version") with v0.3.0:
+
+One machine with tmpfs, `bench --gateways` for 12 s at the standard load and then 6 s at the peak, in five runs that alternate with release 7ebecb2.
+
+| Measure | This version | 7ebecb2 |
+|---|---|---|
+| p50, ms | 13.7 (13.5–16.8) | 12.9 (12.5–17.4) |
+| p99, ms | 22.8 (21.1–27.6) | 19.9 (18.7–33.7) |
+| Peak, thousand/s | 261 (223–278) | 299 (191–311) |
