@@ -92,8 +92,8 @@ func (h *HeaderRequests) SelectRecoveries(parent *protocol.Block) []protocol.Rec
 	return requests
 }
 
-// GetOldestObligation returns when the oldest pending request arrived, or 0.
-func (h *HeaderRequests) GetOldestObligation() peers.QuorumTime {
+// GetOldestPendingCommit returns when the oldest pending request arrived, or 0.
+func (h *HeaderRequests) GetOldestPendingCommit() peers.QuorumTime {
 	oldest := h.changeReceivedAt
 	for _, pending := range h.recoveries {
 		oldest = oldest.GetEarlier(pending.receivedAt)

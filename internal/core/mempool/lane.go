@@ -38,9 +38,9 @@ type Item struct {
 	isFetched, isRelayed bool
 	// isConflicting is set once the origin has signed another batch for the position.
 	isConflicting bool
-	// isAvailable is set once a quorum has acknowledged the batch. obligedAt is when it became an obligation, or 0.
-	isAvailable bool
-	obligedAt   peers.QuorumTime
+	// isAvailable is set once a quorum has acknowledged the batch. pendingSince is when it became a pending commit, or 0.
+	isAvailable  bool
+	pendingSince peers.QuorumTime
 }
 
 func isVerified(item *Item) bool { return item.verification == verified }
@@ -53,7 +53,7 @@ type lane struct {
 	items  []*Item
 	weight int
 	budget receiveBudget
-	// inheritedAt is the start of the obligation with which the previous epoch ended, until the lane commits in this one.
+	// inheritedAt is the start of the pending commit with which the previous epoch ended, until the lane commits in this one.
 	inheritedAt peers.QuorumTime
 	// hasNewItems is set until the lane is acknowledged between two statuses.
 	hasNewItems bool

@@ -45,7 +45,7 @@ func (s *Selector) IsSelecting() bool { return s.proposed != nil }
 // StartSelecting takes the lane positions after the leader's last proposal.
 func (s *Selector) StartSelecting(lanes protocol.Lanes) { s.proposed = lanes }
 
-// SetLate says whether an obligation is late.
+// SetLate says whether a pending commit is late.
 func (s *Selector) SetLate(isLate bool) { s.isLate = isLate }
 
 func (s *Selector) endTurn() { s.nextOrigin, s.selectedWeight = (s.nextOrigin+1)%len(s.lanes), 0 }

@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-func TestAcknowledgmentsDecideWhetherABatchIsProposedAndAnObligation(t *testing.T) {
+func TestAcknowledgmentsDecideWhetherABatchIsProposedAndAPendingCommit(t *testing.T) {
 	const size, origin = 7, 6
 	type voters = []protocol.MemberID
 	location := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: 1}}
@@ -17,15 +17,15 @@ func TestAcknowledgmentsDecideWhetherABatchIsProposedAndAnObligation(t *testing.
 		reporters, holders, holdersOfAnother, behind voters
 		age                                          time.Duration
 		isLate, isConflicting                        bool
-		isProposed, isObligation                     bool
+		isProposed, isPendingCommit                  bool
 	}{
 		"f reports":                  {reporters: voters{2, 3}, isProposed: true},
 		"f+1 reports":                {reporters: voters{2, 3, 4}},
 		"old":                        {age: 200 * time.Millisecond, holders: voters{2, 3, 4}},
 		"another batch is late":      {isLate: true},
-		"a quorum holds it":          {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4, 5}, isLate: true, isProposed: true, isObligation: true},
+		"a quorum holds it":          {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4, 5}, isLate: true, isProposed: true, isPendingCommit: true},
 		"one holds another batch":    {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4}, holdersOfAnother: voters{5}},
-		"one is behind":              {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4}, behind: voters{5}, isProposed: true, isObligation: true},
+		"one is behind":              {reporters: voters{2, 3, 4}, holders: voters{2, 3, 4}, behind: voters{5}, isProposed: true, isPendingCommit: true},
 		"the origin signed a second": {holders: voters{2, 3, 4, 5}, isConflicting: true, isProposed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -47,13 +47,13 @@ func TestAcknowledgmentsDecideWhetherABatchIsProposedAndAnObligation(t *testing.
 			for _, peer := range c.behind {
 				held.HandleInventory(peer, &protocol.Inventory{State: protocol.ReceiverBehind})
 			}
-			require.Equal(t, held.UpdateObligations() > 0, c.isObligation)
+			require.Equal(t, held.UpdatePendingCommits() > 0, c.isPendingCommit)
 			require.Equal(t, len(selector.SelectBatches(1<<20)) == 1, c.isProposed)
 		})
 	}
 }
 
-func TestBackloggedLanesShareOneBlockOfObligations(t *testing.T) {
+func TestBackloggedLanesShareOneBlockOfPendingCommits(t *testing.T) {
 	const batchWeight = 64 << 10
 	for laneCount, expectedCount := range map[protocol.MemberID]int{1: 32, 4: 16, 16: 4} {
 		held := NewAvailability(newTestLanes(&manualClock{now: time.Second}, 31))
@@ -63,8 +63,8 @@ func TestBackloggedLanesShareOneBlockOfObligations(t *testing.T) {
 				held.insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location, Weight: batchWeight}}, verification: verified, isAvailable: true})
 			}
 		}
-		held.UpdateObligations()
-		require.Equal(t, len(slices.DeleteFunc(held.lanes[0].items, func(item *Item) bool { return item.obligedAt == 0 })), expectedCount)
+		held.UpdatePendingCommits()
+		require.Equal(t, len(slices.DeleteFunc(held.lanes[0].items, func(item *Item) bool { return item.pendingSince == 0 })), expectedCount)
 	}
 }
 

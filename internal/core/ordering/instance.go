@@ -72,15 +72,15 @@ func Replace(config Config, identity *protocol.Identity, previous *Instance) *In
 	previous.isRetired = true
 	i := newInstance(config, identity, (*consensus.Engine).Start)
 	i.origin.InheritRequests(previous.origin)
-	previous.dropOrderedObligations(identity.Committee.Base)
-	i.availability.InheritObligations(previous.availability)
+	previous.dropOrderedPendingCommits(identity.Committee.Base)
+	i.availability.InheritPendingCommits(previous.availability)
 	i.pacemaker.InheritTimers(previous.pacemaker)
 	return i
 }
 
-// dropOrderedObligations drops the obligations that the blocks through last, the last of the epoch, have met. The
+// dropOrderedPendingCommits drops the pending commits that the blocks through last, the last of the epoch, have met. The
 // instance is replaced before it commits them.
-func (i *Instance) dropOrderedObligations(last *protocol.Block) {
+func (i *Instance) dropOrderedPendingCommits(last *protocol.Block) {
 	path, _, _ := i.config.Chain.GetPath(last.ID())
 	for _, entry := range path {
 		if entry.Block.Epoch == i.identity.Committee.Epoch {
@@ -173,7 +173,7 @@ func (i *Instance) Tick() {
 	i.approvals.expireJoinerApprovals()
 	i.origin.Tick()
 	i.inventory = i.availability.NewInventory()
-	i.pacemaker.Tick(i.availability.UpdateObligations().GetEarlier(i.requests.GetOldestObligation()), i.lanes.GetWeight() > 0)
+	i.pacemaker.Tick(i.availability.UpdatePendingCommits().GetEarlier(i.requests.GetOldestPendingCommit()), i.lanes.GetWeight() > 0)
 }
 
 func (i *Instance) sendInventory(peer protocol.MemberID) {

@@ -8,10 +8,10 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// UpdateObligations returns since when the leader has been able to order the oldest batch that a quorum holds, or 0.
+// UpdatePendingCommits returns since when the leader has been able to order the oldest batch that a quorum holds, or 0.
 // The lanes with a backlog share the weight of one full block equally, and later batches do not count yet. A flood
-// therefore obliges the leader only to its turns.
-func (a *Availability) UpdateObligations() (oldest peers.QuorumTime) {
+// therefore asks the leader only to serve its turns.
+func (a *Availability) UpdatePendingCommits() (oldest peers.QuorumTime) {
 	now, backlogCount := a.peers.QuorumClock().Now(), 0
 	for origin := range a.lanes {
 		if a.lanes[origin].weight > turnWeight {
@@ -21,32 +21,32 @@ func (a *Availability) UpdateObligations() (oldest peers.QuorumTime) {
 	for _, origin := range a.committee.ListVoters() {
 		weight := 0
 		for item := range a.listRun(origin) {
-			if item.isConflicting || item.obligedAt == 0 && (weight*backlogCount >= protocol.MaxBlockWeight || !a.isAvailable(item)) {
+			if item.isConflicting || item.pendingSince == 0 && (weight*backlogCount >= protocol.MaxBlockWeight || !a.isAvailable(item)) {
 				break
 			}
-			if item.obligedAt, weight = cmp.Or(item.obligedAt, a.getInheritedAt(origin), now), weight+int(item.Weight); a.isOverdue(item) {
+			if item.pendingSince, weight = cmp.Or(item.pendingSince, a.getInheritedAt(origin), now), weight+int(item.Weight); a.isOverdue(item) {
 				// No leader may order an invalid batch. The check removes one long before its deadline.
 				a.requireVerified(item)
 			}
-			oldest = oldest.GetEarlier(item.obligedAt)
+			oldest = oldest.GetEarlier(item.pendingSince)
 		}
 	}
 	return oldest
 }
 
-// isOverdue reports whether item has been an obligation for a status interval.
+// isOverdue reports whether item has been a pending commit for a status interval.
 func (a *Availability) isOverdue(item *Item) bool {
-	return item.obligedAt > 0 && time.Duration(a.peers.QuorumClock().Now()-item.obligedAt) >= a.timing.StatusInterval()
+	return item.pendingSince > 0 && time.Duration(a.peers.QuorumClock().Now()-item.pendingSince) >= a.timing.StatusInterval()
 }
 
-// InheritObligations continues the wait of each lane that had unordered batches at the end of the previous epoch.
+// InheritPendingCommits continues the wait of each lane that had unordered batches at the end of the previous epoch.
 // Origins sign their requests again in each epoch, so a leader could otherwise censor for as long as it has changes to order.
-func (a *Availability) InheritObligations(previous *Availability) {
+func (a *Availability) InheritPendingCommits(previous *Availability) {
 	for _, origin := range previous.committee.ListVoters() {
 		lane := &a.lanes[origin]
 		lane.inheritedAt = previous.getInheritedAt(origin)
 		for _, item := range previous.lanes[origin].items {
-			lane.inheritedAt = lane.inheritedAt.GetEarlier(cmp.Or(item.obligedAt, a.peers.QuorumClock().Now()))
+			lane.inheritedAt = lane.inheritedAt.GetEarlier(cmp.Or(item.pendingSince, a.peers.QuorumClock().Now()))
 		}
 	}
 }
