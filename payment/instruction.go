@@ -22,6 +22,7 @@
 //	cancellation    kind, transfer of any purpose
 //	refusal         kind, the fields of a Refusal
 //	find liquidity  kind, funding or defunding
+//	query liquidity kind, sequence (8 bytes)
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
 package payment
@@ -60,6 +61,7 @@ const (
 	cancellationTag
 	KindRefusal
 	KindFindLiquidity
+	KindQueryLiquidity
 )
 
 // IsRecordable reports whether an instruction of this kind is a Record if its result satisfies IsRecorded.
@@ -189,7 +191,7 @@ type Fields struct {
 	// refusal is set in KindRefusal. See CopyRefusal.
 	refusal *Refusal
 
-	// Sequence is the argument of KindFindDay, or of a KindSetStatus whose Version is 4.
+	// Sequence is the argument of KindFindDay, of KindQueryLiquidity, or of a KindSetStatus whose Version is 4.
 	Sequence uint64
 
 	// Generation and Announcement are the arguments of KindClaim.
@@ -239,6 +241,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 		version, isValid = CancellationVersion, instruction.decodeRefusal(data[1:])
 	case kind == KindFindLiquidity:
 		version, isValid = CancellationVersion, instruction.decodeAnyPurpose(data[1:]) && instruction.Purpose.IsLiquidity()
+	case kind == KindQueryLiquidity && len(data) == 9:
+		instruction.Sequence, version, isValid = binary.LittleEndian.Uint64(data[1:]), CancellationVersion, true
 	case kind == KindFindDay && len(data) == 9:
 		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true
 	case (kind == KindReadPartition || kind == KindReadDay || kind == KindQueryDay) && len(data) == 3:

@@ -121,6 +121,8 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 	case KindFindLiquidity:
 		requireCanonicalOrMalformed(t, data[1:])
 		return
+	case KindQueryLiquidity:
+		encoded = AppendQueryLiquidity(nil, instruction.Sequence)
 	case KindRefusal:
 		encoded, err = AppendRefusal(nil, instruction.CopyRefusal(), CancellationVersion)
 	case KindClaim:

@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
@@ -17,6 +18,8 @@ func TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID(t *testing.T) {
 	}
 	c.decideProposal("motion settlement-agent 3", 1, 2, 3)
 	requireContains(t, runProgram(t, c.release, getFundingArguments(3, "rtgs-17 ")...), `"settled"`)
+	yesterday := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
+	requireContains(t, runProgram(t, c.release, append(getFundingArguments(3, "rtgs\u200b-16"), "--date", yesterday)...), `"settled"`)
 	c.decideProposal("motion settlement-agent 1", 1, 2, 3)
 	for range 2 {
 		c.upgradeNextReplica()
@@ -31,12 +34,28 @@ func TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID(t *testing.T) {
 		requireContains(t, output, `"settled"`, `"repeated": true`)
 	}
 	requireFailure(t, "id has leading or trailing spaces", getFundingArguments(1, "rtgs-18 ")...)
-	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000001.00"`)
+	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000002.00"`)
 
 	c.decideProposal("motion settlement-agent 2", 1, 2, 3)
-	output := runViewsync(t, getFundingArguments(2, "rtgs-17")...).stdout
-	requireContains(t, output, `"settled"`)
+	for _, flags := range [][]string{{"--cancel"}, nil, nil} {
+		output := runViewsync(t, append(getFundingArguments(2, "rtgs-17"), flags...)...).stdout
+		requireContains(t, output, `"settled"`, `"repeated": true`)
+	}
+	requireFailure(t, "duplicate_id", append(getFundingArguments(2, "rtgs-17"), "--reference", "other content")...)
+	// Member 0 is not the agent, and its first request is dated.
+	c.upgradeGateway()
+	datedOutput := runViewsync(t, append(getFundingArguments(0, "rtgs-16"), "--date", yesterday)...).stdout
+	requireContains(t, datedOutput, `"settled"`, `"repeated": true`)
+	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000002.00"`)
+
+	requireContains(t, runViewsync(t, getFundingArguments(2, "rtgs-18")...).stdout, `"settled"`)
+	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000003.00"`)
+
+	// The gateway of member 0 has read only the dated transfers, and this request adds a date to an undated one.
+	c.decideProposal("motion settlement-agent 0", 1, 2, 3)
+	runViewsync(t, append(getFundingArguments(0, "rtgs-17"), "--date", yesterday)...)
+	balance := c.runCommand(1, "accounts show "+account)
 	knownbug.ExpectFailure(t, "W1104", func(t testing.TB) {
-		require.Equal(t, strings.Contains(output, `"repeated": true`), true)
+		require.Equal(t, strings.Contains(balance, `"10000003.00"`), true)
 	})
 }

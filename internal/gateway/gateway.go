@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/httpserver"
 	"mirova.example/viewsync/internal/gateway/incomingindex"
@@ -134,7 +135,8 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
-		AccessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
+		UncleanLiquidity: dispatch.NewUncleanLiquidityIndex(g.reader, committee.Version),
+		AccessLog:        access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
 	})
 	return err
 }

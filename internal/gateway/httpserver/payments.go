@@ -223,6 +223,9 @@ func (s *Server) dispatchTransfers(ctx context.Context, x *exchange, submitted *
 	if err != nil {
 		return nil, err
 	}
+	if submitted.payments[0].IsLiquidity() {
+		return term.SubmitLiquidity(ctx, s.UncleanLiquidity, submitted.rows[0], &x.attempt)
+	}
 	if submitted.returns == nil {
 		return term.Submit(ctx, submitted.rows, &x.attempt)
 	}

@@ -20,6 +20,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
@@ -79,6 +80,8 @@ type Config struct {
 	Returns     *returns.Resolver
 	Statements  *statement.Source
 	Checkpoints *checkpoint.Monitor
+
+	UncleanLiquidity *dispatch.UncleanLiquidityIndex
 
 	Authenticator *access.Authenticator
 	AccessLog     *access.Log

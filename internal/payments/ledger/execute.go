@@ -180,6 +180,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	}
 	var instruction payment.Instruction
 	_ = instruction.Decode(query) // A malformed instruction has no Kind.
+	if instruction.Kind == payment.KindQueryLiquidity {
+		return ledger.state.queryLiquidity(caller.Member, instruction.Sequence), nil
+	}
 	if instruction.Kind == payment.KindQueryDay {
 		return ledger.state.queryDay(instruction.Date), nil
 	}

@@ -71,6 +71,18 @@ func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment
 	return result
 }
 
+// queryLiquidity returns the response to payment.KindQueryLiquidity for member.
+func (s *state) queryLiquidity(member int, endSequence uint64) []byte {
+	var positions []payment.LiquidityPosition
+	for index := range s.liquidity.records {
+		record := &s.liquidity.records[index]
+		if record.Execution.Sequence < endSequence && int(record.Agent) != member && !record.isExpired(s.calendar.Cutoff) {
+			positions = append(positions, payment.LiquidityPosition{Sequence: record.Execution.Sequence, Index: record.Execution.Index, Date: record.Date})
+		}
+	}
+	return payment.EncodeLiquidityPositions(positions)
+}
+
 // moveLiquidity executes a funding or defunding that member signed, and returns the owner of its account.
 func (ledger *Ledger) moveLiquidity(member int, transfer *payment.Instruction, debtor, creditor *lookup) (owner int, _ payment.Reason) {
 	s, isFunding := ledger.state, transfer.Purpose == payment.PurposeFunding

@@ -119,7 +119,7 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		result = l.executeTransfer(call, data)
 	case instruction.Kind == payment.KindFindLiquidity:
 		result = l.findLiquidity(call)
-	case instruction.Kind == payment.KindQueryDay:
+	case instruction.Kind == payment.KindQueryDay || instruction.Kind == payment.KindQueryLiquidity:
 	case instruction.Version == 4 && (call.committee.Version < protocol.Version4 || instruction.Sequence >= call.sequence):
 	case instruction.Kind == payment.KindReadVersion:
 		result = payment.Result{Generation: uint64(call.committee.Version)}
