@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/faultfs"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -133,6 +134,28 @@ func TestDamagedBitInTheActiveSegmentStopsNoSync(t *testing.T) {
 		_, err = segment.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
 		require.NoError(t, err)
 	}
+}
+
+func TestTwoDamagedBitsInTheActiveSegmentStopNoSync(t *testing.T) {
+	disk := memoryfs.New()
+	store, _, err := storage.Open(disk, testIdentity, storage.Options{SegmentSize: 1 << 20})
+	require.NoError(t, err)
+	defer store.Close()
+	segment, err := disk.OpenWriter("log/0000000001.log")
+	require.NoError(t, err)
+	defer segment.Close()
+	content := make([]byte, 64<<10)
+	var syncErr error
+	for distance := 1; distance <= 80 && syncErr == nil; distance++ {
+		store.SetRegister(1, []byte("vote"))
+		syncErr = store.Sync()
+		_, err := segment.ReadAt(content, 0)
+		require.NoError(t, err)
+		offset := len(bytes.TrimRight(content, "\x00")) - distance - 1
+		_, err = segment.WriteAt([]byte{content[offset] ^ 1, content[offset+1] ^ 1}, int64(offset))
+		require.NoError(t, err)
+	}
+	knownbug.ExpectFailure(t, "H1101", func(t testing.TB) { require.NoError(t, syncErr) })
 }
 
 func TestStoreWritesNothingToAReplacedDirectory(t *testing.T) {
