@@ -1,55 +1,53 @@
-# A retry reordered a batch after an ID had expired
+# W61: a retry reordered a batch after an ID had expired
 
-[Ordered records](../refusal-records.md) have since replaced the mechanism and the tests that this note describes.
-
-Found by reading during the fix of [automatic retries](w60-automatic-retry-reorders-a-batch.md) and by an independent check of it, and shown in the gateway's tests only.
-A row was refused, later rows executed, and the answer was lost. The client's retry then executed that row.
+A row was refused, later rows executed, and the response was lost. The cause of the refusal ended, and the retry executed the row.
 
 | Refusal | Between the attempts |
 |---|---|
 | `duplicate_id` | The dated holder of the ID or UETR expired |
 | `ambiguous_original` | All matches but one expired |
-| `return_exceeds_original` | The original expired, and another payment with its identifiers arrived |
-| `unknown_original` | Another call of the member, or a later row of the batch, paid the original between its own accounts |
+| `unknown_original`, `return_exceeds_original` | A payment with the original's identifiers arrived, or the member inherited its account |
+
+## Two mechanisms that ignored each other
+
+Release v0.4.0 has the caller carry the refusals. `Viewsync-Batch-Sequence` holds a block, two bits of marks for each row, and a bitmap of
+predecessors. The caller gets the marks before any later row executes, and originals that became returnable after the block are ignored.
+[Ordered records](../refusal-records.md) replaced that. But v0.4.0 reads no record, and this release discarded the marks. So during an
+upgrade, a retry at the other release reordered the batch, even seconds later if a day closed in between. The [client record](../client-record.md) showed it.
 
 ## Fix
 
-The outbox and the index drop the records behind the first two refusals, so the caller carries them. Before a batch executes, the payer reports the duplicates that an expiry would admit.
-The gateway appends those rows and the ambiguous returns to `Viewsync-Batch-Sequence`, two bits for each row, and refuses the attempt. Clients already copy that header.
-A refusal in a later [segment](w25-return-of-an-earlier-row.md) also marks the rows that have executed, so the resend does not report them as `repeated`.
+The header is the only input of v0.4.0 that can refuse a row without using up its ID, so this release reads and writes all of it.
 
-Every batch with a new return is now pinned to a block. An original after that block counts only if it is an earlier row of the batch; every own payment used to count.
+| First attempt, retry | Duplicate or ambiguous return | Unknown original |
+|---|---|---|
+| This release, v0.4.0 | Before protocol version 5, an attempt that lacks a row's mark is refused with it, before later rows execute | The pin has the block and now the predecessors |
+| v0.4.0, this release | A marked row is refused, and every response keeps the marks | A pin below the floor, which a takeover from v0.4.0 raises, hides later originals |
+
+A duplicate's mark arrives with the 412 that gives the batch its block, so it costs no further upload. Under version 5, no mark is written.
 
 | Option | Why not |
 |---|---|
-| Search the index with the cutoff of the pinned day | Tried, and failed in 5 of 5 runs. The index drops the expired day as it covers the close |
-| Infer the refusal from a later row that has executed | Another call may have made that row, and the reason is lost |
+| Record the refusal under the real ID, which v0.4.0 would see | That uses up the ID, which a new submission may use after the holder's expiry |
+| Search the index with the cutoff of the pinned day | Tried for v0.4.0, and failed in 5 of 5 runs. The index drops the expired day |
+| Predict the marks of duplicates within the batch | The earlier row may still be refused, and the mark would then be a false `duplicate_id` |
 
-## Cost
+## The bound on retries, and why no gateway can remove it
 
-The payer reads the outbox twice for each batch of a client that sends the header, and a standby forwards it twice. A batch with new returns takes one more ordered read and upload.
-A batch with marked refusals is uploaded once more, and again for each segment with a return that the batch's own rows make ambiguous.
+A holder that executes after the attempt's check has no mark: an earlier row of the batch, or a concurrent request. It is held for a whole
+duplicate window from then on, and any retry in that time finds it. So the order holds if the retries end within a window. The manual of v0.4.0
+demands 20 hours, and that rule stays for as long as the member runs that release. Between upgraded gateways there is no bound.
 
-## Earlier releases
+No change to this release can lift the bound. Let H be a dated payment, D an undated one with the ID of H, and L any other.
 
-A standby never forwards the new check to a payer of 7ebecb2. That payer [cannot authenticate](x2-keyless-peer.md) the first probe, so the new gateway claims the session at its first call.
-On real processes, batches with a dated duplicate got the right outcomes within 60 ms through either gateway, across three such takeovers.
+1. A caller sends the batch [H, D, L] to v0.4.0. H and L execute, and D is refused in memory. No 412 carries a mark, and the 200 is lost.
+2. Another caller sends the batch [H, L] to v0.4.0, and both execute.
 
-## A holder that executes after the check
-
-Such a holder is not marked: an earlier row of the batch, or a concurrent call. It stays for a whole duplicate window, at least one business day, and any retry that reaches a payer meanwhile marks its duplicate.
-`paymentclient` and `submit` now end the retries of a batch of several rows after 20 hours, with an unknown outcome. That is also the cost: `paymentclient` used to retry for as long as its context lasted.
-
-## What remains open
-
-The window can be shorter than 20 hours: with the rehearsal days of a trial cluster, or if a window of one day meets a motion that moves the close earlier. Another client may retry for longer.
-
-No gateway can decide those cases. After the window, the outbox holds nothing of the holder, and the retry has the bytes of a new submission, whose row must execute. Only the caller can carry the difference.
-A mark for each such row needs its holder's outcome first, and so an upload of the batch for each. Giving every batch its business day would double the uploads of all batches.
+Release v0.4.0 signs and stores H and L, and nothing of D. The ledger and every disk can therefore be equal in both runs. After the window, an
+upgraded gateway receives [H, D, L] with `Viewsync-Batch-Sequence: 0`: the retry in run 1, and a first submission in run 2. The caller answers
+each 412 alike in both. Run 1 requires that D does not execute. Run 2 requires that it does, because its ID is free. Equal state and input cannot give both.
 
 ## Tests
 
-`resend_test.go` and `refusals_test.go` have a test for each row of the first table, which fails without the fix. So does `TestRetriesOfABatchEndBeforeAnIDCanExpire`.
-With days that pass at once, `TestAutomaticRetryThatOutlastsTheDuplicateWindowKeepsTheBatchInOrder` is expected to fail.
-
-**Independent check.** The test of the 20 hours fails without that limit, which was not waited for on real processes. There, `submit` kept 60,000 rows in order across a kill of the gateway.
+`TestBatchRetryAtAnotherReleaseRepeatsADuplicateAfterItsHolderHasExpired` runs both directions against the binary of v0.4.0. `pin_marks_test.go` covers
+returns, with this release only. The client record, whose days last seconds, now exempts only a duplicate whose holder was concurrent.

@@ -26,7 +26,12 @@ func (t *Term) checkGroup(added *group, operations []*operation) {
 	if stale == nil && added.attempt.NeedsPin && slices.ContainsFunc(operations[:len(operations)-1], added.mayRecordRefusal) {
 		stale = t.newStaleError(&added.attempt, missingPinCause)
 	}
+	marks := t.listMarks(added, histories)
+	if stale == nil && marks != added.attempt.Pin.Marks {
+		stale = t.newStaleError(&added.attempt, newMarksCause)
+	}
 	if stale != nil {
+		stale.Pin.Marks = marks
 		t.queue.withdrawGroup(added, stale)
 		return
 	}

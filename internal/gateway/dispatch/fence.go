@@ -42,6 +42,10 @@ type Pin struct {
 	Sequence protocol.Sequence
 	// BusinessDay, unless it is 0, refuses any later date. The record of such a row may expire before the row does.
 	BusinessDay payment.Date
+	// Marks holds the refusals that a gateway of v0.4.0 can repeat, or has not recorded.
+	Marks RowMarks
+	// Predecessors is a big-endian bitmap of the former members whose accounts the member owned when the pin was issued.
+	Predecessors string
 }
 
 // Attempt describes one delivery of a request.
@@ -50,6 +54,8 @@ type Attempt struct {
 	Pin   Pin
 	// NeedsPin means that the caller can keep a Pin for its retries, and has none yet.
 	NeedsPin bool
+	// IsPinAdopted means that the gateway keeps Pin, for a caller that does not.
+	IsPinAdopted bool
 	// IsCancellation replaces each transfer by its cancellation, which no record makes stale.
 	IsCancellation bool
 	// CheckCaller, unless it is nil, runs directly before the rows are queued.
@@ -118,16 +124,17 @@ func (t *Term) RequirePin(ctx context.Context, attempt *Attempt) error {
 	if !attempt.NeedsPin {
 		return nil
 	}
-	return t.issuePin(ctx, attempt, missingPinCause)
+	return t.issuePin(ctx, t.newStaleError(attempt, missingPinCause))
 }
 
-// issuePin returns a StaleError with a new Pin. It orders a read, because the pin must follow the refusals of all earlier
+// issuePin returns stale with a new Pin. It orders a read, because the pin must follow the refusals of all earlier
 // submissions, and a superseded term does not know those of its successor.
-func (t *Term) issuePin(ctx context.Context, attempt *Attempt, cause string) error {
+func (t *Term) issuePin(ctx context.Context, stale *StaleError) error {
 	if err := t.Confirm(ctx); err != nil {
 		return err
 	}
-	stale := t.newStaleError(attempt, cause)
-	stale.Pin = Pin{Sequence: stale.Sequence, BusinessDay: cmp.Or(attempt.Pin.BusinessDay, t.calendar.Load().today)}
+	stale.Sequence = t.GetLatestSequence()
+	stale.Pin.Sequence = stale.Sequence
+	stale.Pin.BusinessDay = cmp.Or(stale.Pin.BusinessDay, t.calendar.Load().today)
 	return stale
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
@@ -69,6 +70,7 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 		return
 	}
 	pinnedDay := o.group.attempt.Pin.BusinessDay
+	pinnedRefusal := cmp.Or(history.pinnedRefusal, markedReasons[o.group.attempt.Pin.Marks.getMark(o.number)])
 	switch {
 	case o.matchesRecord(history.holder):
 		o.holder = history.holder
@@ -83,8 +85,8 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 	case pinnedDay != 0 && o.date > pinnedDay:
 		o.reason = payment.ReasonFutureDate
 		o.isRefusedByPin = true
-	case history.pinnedRefusal != payment.ReasonNone:
-		o.reason = history.pinnedRefusal
+	case pinnedRefusal != payment.ReasonNone:
+		o.reason = pinnedRefusal
 		o.isRefusedByPin = true
 	}
 	// The transfer may have executed before its identifier expired, so it must not be reported as rejected.

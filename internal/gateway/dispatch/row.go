@@ -60,6 +60,9 @@ type Row struct {
 	// returnDigest is payment.Return.GetDigest of a return, and otherwise empty.
 	returnDigest string
 	returnTerms  *returnTerms
+	// NumberRows sets number, which counts from 1, and hasSuccessor.
+	number       int32
+	hasSuccessor bool
 }
 
 // NewRow returns the row of an encoded instruction.

@@ -11,6 +11,7 @@ import (
 // Submit executes rows in order and returns their outcomes. It may modify rows, and keeps them. After an error, no row
 // has executed unless IsOutcomeUnknown.
 func (t *Term) Submit(ctx context.Context, rows []Row, attempt *Attempt) ([]Outcome, error) {
+	NumberRows(rows)
 	outcomes, err := t.SubmitSegment(ctx, rows, attempt)
 	if err != nil {
 		return nil, err
@@ -29,7 +30,7 @@ func (t *Term) SubmitSegment(ctx context.Context, rows []Row, attempt *Attempt) 
 	}
 	outcomes, err := execute(ctx, rows, attempt)
 	if stale, isStale := errors.AsType[*StaleError](err); isStale && attempt.NeedsPin {
-		return nil, t.issuePin(ctx, attempt, stale.cause)
+		return nil, t.issuePin(ctx, stale)
 	}
 	return outcomes, markUnlessRefused(err)
 }

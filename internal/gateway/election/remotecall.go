@@ -229,9 +229,7 @@ func (r *StandbyRequest) findExpiringDuplicates(ctx context.Context, items [][]b
 		if current.Record == nil || payment.HasSameContent(current.Record.Instruction, items[index]) {
 			continue
 		}
-		// Any other date has expired by the time that the holder does.
-		partition := dispatch.GetPartition(current.Record)
-		if partition != 0 && (dates[index] == 0 || dates[index] > partition) {
+		if dispatch.OutlastsHolder(dates[index], current.Record) {
 			outcomes[index] = dispatch.Outcome{State: dispatch.StateRefused, Reason: payment.ReasonDuplicateID}
 		}
 	}

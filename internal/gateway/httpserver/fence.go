@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"cmp"
+	"encoding/base64"
 	"fmt"
 	"math"
 	"net/http"
@@ -63,13 +64,18 @@ func parsePin(header http.Header) (pin dispatch.Pin, err error) {
 		return pin, newInvalidError(fmt.Errorf("header %s is %w", api.BusinessDayHeader, err))
 	}
 	text := cmp.Or(header.Get(api.BatchSequenceHeader), "0")
-	// A gateway of v0.4.0 appends further fields.
-	sequenceText, _, _ := strings.Cut(text, ".")
-	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
-	if err != nil {
+	sequenceText, suffix, _ := strings.Cut(text, ".")
+	marksText, predecessorsText, _ := strings.Cut(suffix, ".")
+	sequence, sequenceError := strconv.ParseUint(sequenceText, 10, 64)
+	marks, marksError := base64.RawURLEncoding.DecodeString(marksText)
+	predecessors, predecessorsError := base64.RawURLEncoding.DecodeString(predecessorsText)
+	isTooLong := len(marks) > api.MaxBatchPayments/dispatch.MarksPerByte || len(predecessors) > protocol.MaxReplicas/8+1
+	if isTooLong || cmp.Or(sequenceError, marksError, predecessorsError) != nil {
 		return pin, newHeaderError(api.BatchSequenceHeader, text, "0")
 	}
 	pin.Sequence = protocol.Sequence(sequence)
+	pin.Marks = dispatch.RowMarks(marks)
+	pin.Predecessors = string(predecessors)
 	return pin, nil
 }
 
@@ -80,21 +86,26 @@ func setResendHeaders(header http.Header, stale *dispatch.StaleError) {
 }
 
 func setPinHeaders(header http.Header, pin dispatch.Pin) {
-	if pin.Sequence != 0 {
-		header.Set(api.BatchSequenceHeader, fmt.Sprint(pin.Sequence))
+	if pin.Sequence != 0 || pin.Marks != "" {
+		marks := base64.RawURLEncoding.EncodeToString([]byte(pin.Marks))
+		predecessors := base64.RawURLEncoding.EncodeToString([]byte(pin.Predecessors))
+		header.Set(api.BatchSequenceHeader, strings.TrimRight(fmt.Sprintf("%d.%s.%s", pin.Sequence, marks, predecessors), "."))
 	}
 	if pin.BusinessDay != 0 {
 		header.Set(api.BusinessDayHeader, pin.BusinessDay.String())
 	}
 }
 
-// adoptPin keeps the first pin of a batch whose caller keeps none, so that this gateway's own repeats keep its order.
+// adoptPin keeps the pin of a batch whose caller keeps none, so that this gateway's own repeats keep its order.
 func (x *exchange) adoptPin(pin dispatch.Pin) (isAdopted bool) {
 	header := x.request.Header
 	isKeptByCaller := header.Get(api.FenceHeader) != "" && header.Get(api.BatchSequenceHeader) != ""
-	if !x.attempt.NeedsPin || isKeptByCaller || pin.Sequence == 0 {
+	isFirstPin := x.attempt.NeedsPin && !isKeptByCaller
+	hasNewMarks := x.attempt.IsPinAdopted && pin.Marks != x.attempt.Pin.Marks
+	if pin.Sequence == 0 || !isFirstPin && !hasNewMarks {
 		return false
 	}
+	x.attempt.IsPinAdopted = true
 	x.attempt.Pin = pin
 	x.attempt.NeedsPin = false
 	setPinHeaders(header, pin)

@@ -43,7 +43,7 @@ func (e *execution) readLedgerView(ctx context.Context) (*ledgerView, error) {
 }
 
 func (r *submission) setRefusal(reason payment.Reason) {
-	*r.row = dispatch.NewUnresolvedReturn(r.Return, reason)
+	r.row.Replace(dispatch.NewUnresolvedReturn(r.Return, reason))
 	r.hasInstruction = false
 }
 
@@ -79,6 +79,9 @@ func (e *execution) resolveReturns(ctx context.Context, returns []*submission) e
 	})
 	originals, err := e.findOriginals(ctx, selectors, view)
 	for index, original := range originals {
+		if e.isHiddenByPin(original.Payment) {
+			original.Payment = nil
+		}
 		returns[index].setInstruction(original)
 	}
 	if err != nil {
@@ -124,7 +127,7 @@ func (r *submission) setInstruction(original foundOriginal) {
 		r.setRefusal(payment.ReasonReturnExceedsOriginal)
 	default:
 		instruction, _ := payment.AppendTransfer(nil, r.NewTransfer(original.Payment)) // Both the return and its original are valid.
-		*r.row = dispatch.NewRow(instruction)
+		r.row.Replace(dispatch.NewRow(instruction))
 		r.hasInstruction = true
 	}
 }

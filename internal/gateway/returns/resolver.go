@@ -4,6 +4,7 @@ package returns
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"mirova.example/viewsync/client"
@@ -73,21 +74,29 @@ type execution struct {
 	term *dispatch.Term
 	// weight is what the execution holds of limits.requests.
 	weight int64
+	pin    dispatch.Pin
+	// outcomes has one element for each row of the batch.
+	outcomes []dispatch.Outcome
 }
 
 // Execute is dispatch.Term.Submit for a batch with returns.
 func (r *Resolver) Execute(ctx context.Context, term *dispatch.Term, batch *Batch, attempt *dispatch.Attempt) ([]dispatch.Outcome, error) {
-	e := &execution{Resolver: r, term: term, weight: max(batch.BodySize, r.limits.minWeight)}
+	e := &execution{Resolver: r, term: term, weight: max(batch.BodySize, r.limits.minWeight), pin: attempt.Pin}
 	if !r.limits.requests.TryAcquire(e.weight) {
 		return nil, api.NewOverloadedError(fmt.Errorf("%d requests with returns, or %d bytes of them, are in progress", r.MaxRequests, returnBudget))
 	}
 	defer r.limits.requests.Release(e.weight)
 	outcomes := make([]dispatch.Outcome, len(batch.Rows))
+	e.outcomes = outcomes
+	dispatch.NumberRows(batch.Rows)
 	submissions := make([]submission, len(batch.Rows))
 	for index := range submissions {
 		submissions[index] = submission{Return: batch.Returns[index], row: &batch.Rows[index], outcome: &outcomes[index]}
 	}
 	if err := e.executeSegments(ctx, batch, submissions, attempt); err != nil {
+		if stale, isStale := errors.AsType[*dispatch.StaleError](err); isStale {
+			stale.Pin.Marks = stale.Pin.Marks.AddFirstReports(outcomes)
+		}
 		return nil, err
 	}
 	if err := term.FinalizeRefusals(ctx, batch.Rows, outcomes); err != nil {
@@ -96,5 +105,6 @@ func (r *Resolver) Execute(ctx context.Context, term *dispatch.Term, batch *Batc
 	for index := range submissions {
 		outcomes[index].MayHaveExpired = submissions[index].mayHaveExpired
 	}
+	attempt.Pin.Marks.RestoreFirstReports(outcomes)
 	return outcomes, nil
 }

@@ -43,7 +43,7 @@ func (e *execution) executeSegments(ctx context.Context, batch *Batch, submissio
 		return e.executeSegment(ctx, submissions, attempt)
 	}
 	// A resend after the first segment would report its rows as repeated, so whatever causes a resend comes first.
-	if err := e.term.RequirePin(ctx, attempt); err != nil {
+	if err := e.requirePin(ctx, attempt); err != nil {
 		return err
 	}
 	reservation, err := e.term.ReserveBatch(ctx, batch.Rows, attempt)
@@ -64,7 +64,7 @@ func (e *execution) executeSegment(ctx context.Context, segment []submission, at
 		return err
 	}
 	if unresolved := listUnrecordedReturns(segment); len(unresolved) > 0 {
-		if err := e.term.RequirePin(ctx, attempt); err != nil {
+		if err := e.requirePin(ctx, attempt); err != nil {
 			return err
 		}
 		if err := e.resolveReturns(ctx, unresolved); err != nil {

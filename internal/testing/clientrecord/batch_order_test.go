@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -60,11 +59,21 @@ func TestNewSubmissionOfABatchIgnoresTheRefusalOfALateCopy(t *testing.T) {
 	}
 }
 
-func TestBatchRetryRepeatsADuplicateAfterItsHolderHasExpired(t *testing.T) {
+func TestBatchRetryAtAnotherReleaseRepeatsADuplicateAfterItsHolderHasExpired(t *testing.T) {
 	t.Parallel()
+	const releasedGateway, upgradedGateway = 0, 1
+	for first, second := range map[int]int{upgradedGateway: releasedGateway, releasedGateway: upgradedGateway} {
+		t.Run(fmt.Sprintf("from gateway %d to %d", first, second), func(t *testing.T) {
+			t.Parallel()
+			checkRetryAfterExpiry(t, first, second)
+		})
+	}
+}
+
+func checkRetryAfterExpiry(t *testing.T, firstGateway, secondGateway int) {
 	builds := Builds{ReleasedReplicaCount: 1, ReleasedGatewayCount: 1}
 	ctx, c := startClientWithoutFaults(t, Options{ReleaseBinary: getReleaseBinary(t), Builds: builds})
-	c.proxy.setGateway(1)
+	c.proxy.setGateway(firstGateway)
 	var request *apiRequest
 	sendBatch := func() []Outcome {
 		response := c.sendRequest(ctx, request, unlimitedAttempts)
@@ -78,11 +87,13 @@ func TestBatchRetryRepeatsADuplicateAfterItsHolderHasExpired(t *testing.T) {
 	time.Sleep((windowDays + 2) * dayLength)
 	require.Equal(t, sendBatch()[0].Reason, reasonDuplicateID)
 
-	for _, upgraded := range c.deployment.gateways[1:] {
-		require.NoError(t, upgraded.kill())
+	for index, gateway := range c.deployment.gateways {
+		if index != secondGateway {
+			require.NoError(t, gateway.kill())
+		}
 	}
-	c.proxy.setGateway(0)
+	c.proxy.setGateway(secondGateway)
 	outcomes := sendBatch()
+	require.Equal(t, outcomes[0].Reason, reasonDuplicateID)
 	require.Equal(t, outcomes[1].Status, statusSettled)
-	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[0].Reason, reasonDuplicateID) })
 }

@@ -286,7 +286,7 @@ func (c *checker) checkBatchOrder() {
 		}
 		switch {
 		case previous == nil:
-		case entry.isBefore(previous.Position) && c.isDuplicateDuringUpgrade(previous):
+		case entry.isBefore(previous.Position) && c.isUnmarkedDuplicate(previous):
 			c.result.KnownIssueCounts["W61"]++
 		default:
 			c.checkCase(previous.isBefore(entry.Position), "%+v executed after the later row %+v: %v", previous, entry, c.attemptsByContent[key])
@@ -295,12 +295,28 @@ func (c *checker) checkBatchOrder() {
 	}
 }
 
-// isDuplicateDuringUpgrade reports whether entry can have been refused as duplicate_id while a released gateway was
-// running. Neither release repeats such a refusal of the other in the retry of a batch.
-func (c *checker) isDuplicateDuringUpgrade(entry *Entry) bool {
+// isUnmarkedDuplicate reports whether entry can have been refused as duplicate_id while a released gateway was running,
+// for a holder that had no outcome when the attempt was sent. batchSequenceHeader does not list such a refusal.
+func (c *checker) isUnmarkedDuplicate(entry *Entry) bool {
 	return slices.ContainsFunc(c.attemptsByContent[entry.getContentKey()], func(current *attempt) bool {
-		return current.DeliveryTime < c.UpgradeTime && c.hasConflict(current)
+		return current.DeliveryTime < c.UpgradeTime && c.hasConcurrentHolder(current)
 	})
+}
+
+func (c *checker) hasConcurrentHolder(refused *attempt) bool {
+	wasReported := func(earlier *attempt) bool {
+		return earlier.outcome.hasPosition() && earlier.ResponseTime < refused.SendTime
+	}
+	for _, identifier := range refused.payment.listIdentifiers() {
+		for _, other := range c.attemptsByIdentifier[identifier] {
+			mayHold := other.payment != refused.payment && other.DeliveryTime < refused.ResponseTime
+			key := other.payment.getContentKey()
+			if mayHold && c.executionsByContent[key] != nil && !slices.ContainsFunc(c.attemptsByContent[key], wasReported) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c *checker) checkStatusOrder() {
