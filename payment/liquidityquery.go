@@ -2,33 +2,43 @@ package payment
 
 import "encoding/binary"
 
+// liquidityHeaderSize covers the kind and HasEvicted in the encoding of a LiquidityListing.
+const liquidityHeaderSize = 2
+
 // LiquidityPosition locates a funding or defunding whose identifiers the ledger holds.
 type LiquidityPosition struct {
 	Sequence uint64
 	Index    uint32
-	// Date is that of the transfer, or 0.
-	Date Date
 }
 
-// AppendQueryLiquidity appends a query for the unexpired fundings and defundings of other members that the ledger
-// holds from the blocks before endSequence. See DecodeLiquidityPositions. As an ordered instruction it is malformed.
+// LiquidityListing is the response to AppendQueryLiquidity.
+type LiquidityListing struct {
+	Positions []LiquidityPosition
+	// HasEvicted means that Positions may lack unexpired transfers, because the ledger has evicted their records.
+	HasEvicted bool
+}
+
+// AppendQueryLiquidity appends a query for the unexpired fundings and defundings of other members in the blocks
+// before endSequence. See DecodeLiquidityListing. As an ordered instruction it is malformed.
 func AppendQueryLiquidity(buffer []byte, endSequence uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append(buffer, byte(KindQueryLiquidity)), endSequence)
 }
 
-// EncodeLiquidityPositions returns the response to AppendQueryLiquidity: its kind, and the fields of each position.
-func EncodeLiquidityPositions(positions []LiquidityPosition) []byte {
-	encoded, _ := binary.Append([]byte{byte(KindQueryLiquidity)}, binary.LittleEndian, positions) // The type has a fixed size.
+// EncodeLiquidityListing returns the kind of the query, HasEvicted, and the fields of each position.
+func EncodeLiquidityListing(listing LiquidityListing) []byte {
+	// Both types have a fixed size, so binary.Append cannot fail.
+	encoded, _ := binary.Append([]byte{byte(KindQueryLiquidity)}, binary.LittleEndian, listing.HasEvicted)
+	encoded, _ = binary.Append(encoded, binary.LittleEndian, listing.Positions)
 	return encoded
 }
 
-// DecodeLiquidityPositions is the inverse of EncodeLiquidityPositions. It returns ErrMalformed for any other data.
-func DecodeLiquidityPositions(data []byte) ([]LiquidityPosition, error) {
+// DecodeLiquidityListing is the inverse of EncodeLiquidityListing. It returns ErrMalformed for any other data.
+func DecodeLiquidityListing(data []byte) (LiquidityListing, error) {
 	positionSize := binary.Size(LiquidityPosition{})
-	if len(data)%positionSize != 1 || Kind(data[0]) != KindQueryLiquidity {
-		return nil, ErrMalformed
+	if len(data)%positionSize != liquidityHeaderSize || Kind(data[0]) != KindQueryLiquidity || data[1] > 1 {
+		return LiquidityListing{}, ErrMalformed
 	}
-	positions := make([]LiquidityPosition, len(data)/positionSize)
-	_, err := binary.Decode(data[1:], binary.LittleEndian, positions)
-	return positions, err
+	listing := LiquidityListing{Positions: make([]LiquidityPosition, len(data)/positionSize), HasEvicted: data[1] == 1}
+	_, err := binary.Decode(data[liquidityHeaderSize:], binary.LittleEndian, listing.Positions)
+	return listing, err
 }

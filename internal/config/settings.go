@@ -68,6 +68,10 @@ type GatewaySettings struct {
 	// protocol version 1. It is off because nothing proves that outbox complete or genuine. Turn it on only if that
 	// history is offline and the files have never left the gateway. See journal/gateway-files.md.
 	TrustFormat1Outbox bool `toml:"trust_format_1_outbox"`
+	// UncleanLiquidityIDs, unless it is nil, lists every unclean ID under which another agent saved a funding or defunding.
+	// A transfer with any other ID then needs no history. It is unset because nothing proves the list complete. Set it
+	// if the gateway cannot read those transfers. See journal/bugs/w1104-unclean-funding-id-across-agents.md.
+	UncleanLiquidityIDs *[]string `toml:"unclean_liquidity_ids"`
 }
 
 func loadSettings(path string, published Addresses, replicaCount int, parameters protocol.Parameters) (Settings, error) {

@@ -131,14 +131,22 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		},
 		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
 	})
+	uncleanLiquidity := dispatch.NewUncleanLiquidityIndex(dispatch.UncleanLiquidityConfig{
+		Reader: g.reader, NewOwnReader: g.newOwnReader, GenesisVersion: committee.Version, DeclaredIDs: directory.Settings.Gateway.UncleanLiquidityIDs,
+	})
 	g.server, err = httpserver.Listen(httpserver.Config{
 		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
-		UncleanLiquidity: dispatch.NewUncleanLiquidityIndex(g.reader, committee.Version),
+		UncleanLiquidity: uncleanLiquidity,
 		AccessLog:        access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
 	})
 	return err
+}
+
+// newOwnReader returns a reader of the member's own replica.
+func (g *Gateway) newOwnReader() query.ReplicaReader {
+	return query.NewReplicaReader(g.client.GetEpochs(), g.client.Query, g.member)
 }
 
 // createIndexes sets statements, incoming and returns.
@@ -169,9 +177,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.returns.Predecessors.Run(ctx, newWarning("gateway_predecessor_index_failing", time.Minute)) },
 		func() { g.returns.Version2Returns.Run(ctx) },
 		func() { g.checkpoints.Run(ctx) },
-		func() {
-			g.statements.FillIndex(ctx, query.NewReplicaReader(g.client.GetEpochs(), g.client.Query, g.member))
-		},
+		func() { g.statements.FillIndex(ctx, g.newOwnReader()) },
 		func() { g.watchOrdering(ctx) },
 	}
 }

@@ -9,25 +9,34 @@ The rule for new IDs exempted only IDs in the member's own outbox, but the IDs o
 |---|---|
 | The saved spelling, under protocol version 5 | The gateway asks the ledger before it applies the rule, and gives the first outcome. The Go clients leave this decision to the gateway |
 | The saved spelling, under version 4 or after the ledger has evicted it | 400, with a message that warns against another spelling. Version 4 has no such read |
-| The clean spelling, under version 5 | The first outcome, or `duplicate_id` for other content. After an eviction, the ledger refuses its date with `expired_date` |
-| The clean spelling with another date, if the saved transfer is undated or evicted | **Open.** It can execute again |
-| The clean spelling, before version 5 | **Open.** It executes again, as it does in v0.4.0 |
+| The clean spelling, under any version and with any date | The first outcome, or `duplicate_id` for other content |
+| Any new ID, if an earlier transfer is offline or evicted | 503 with the cause, until the operator declares the unclean IDs |
+| The clean spelling, signed by a gateway of v0.4.0 or before the original was saved | It executes again. No fix exists |
 
 The ledger holds only a short hash of each exact ID, so neither it nor a gateway can derive the clean spelling of a record from version 4.
 A cancellation cannot stand in for the missing read: for an ID that is not held, it would use up the clean spelling too.
 
-Each held record names its position. The query `KindQueryLiquidity` lists those of other agents from before version 5, and `dispatch.UncleanLiquidityIndex` reads these
-at most 16,384 instructions from history and keeps the unclean ones. No gateway saves a new unclean ID under version 5, so the set only shrinks, and one read for each process suffices.
-For a match, the ordered read `KindFindLiquidity` with the saved instruction decides whether the ledger still holds it. No execution rule and no stored format changes.
-A cluster that began with version 5 reads nothing. The time to read 16,384 blocks has not been measured; progress survives a request's timeout.
+Each held record names its position. The query `KindQueryLiquidity` lists those of other agents from before version 5, and says whether one may have been evicted.
+`dispatch.UncleanLiquidityIndex` reads these at most 16,384 instructions from history and keeps the unclean ones, with their results. No execution rule and no stored format changes.
+The time to read 16,384 blocks has not been measured; progress survives a request's timeout.
 
-## Why two cases remain
-
-- Before version 5, the agent's gateway may be v0.4.0, which signs the clean spelling, and the rules of version 4 execute it. Neither can change. A new gateway could
-  only scan all history, because replicas of v0.4.0 lack the query.
-- Undated records never expire, but their blocks may be offline. If every transfer waited for them, an agent in such a cluster could never fund again. So a dated
-  transfer waits only for dated records. This is a trade-off, not an impossibility. An evicted record has no position at all. A resend has the date of its original, so neither affects it.
+- **Under version 5** no gateway saves a new unclean ID, so the set only shrinks, and one read for each process suffices. A cluster that began with version 5 reads nothing.
+- **Before version 5** each transfer repeats the query after an ordered read. A query is no execution rule, so an upgraded replica answers it under version 4. If f+1 replicas of v0.4.0
+  respond first, the gateway asks its member's own replica. That trusts one replica, but only with the agent's own transfers, and a faulty agent can create any amount anyway.
+  Requiring f+1 upgraded replicas would stop an agent that upgrades early for weeks, even if it never had a predecessor.
+- **If a transfer is unreadable,** the gateway refuses. The first fix let a dated transfer skip undated records, because a block that is offline for ever would otherwise stop all fundings. That funded twice.
+  The setting `gateway.unclean_liquidity_ids` now provides the exit. The eviction filter for undated IDs has no positions, so an eviction of a later transfer also refuses, in a cluster that began before version 5.
 
 Rejected: trying likely spellings against the hashes. Invisible characters can be inserted at every offset, so the spellings cannot be enumerated.
 
-Test: `TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID`.
+## Why the rest has no fix
+
+A transfer executes if the agent's paying gateway signs it and the ledger admits it. Only these two can refuse it.
+
+1. **The ledger cannot.** The rules of version 4 admit `"F"` after `"F "`. A replica that decided otherwise would diverge from those of v0.4.0, and one that withheld its vote would be outvoted by them or halt the cluster.
+   The first state of version 5 is a function of the last state of version 4, which has only hashes of the exact ID. The histories with `"F "` and with `"G "` differ only in those hashes, and `"F"` must settle after the second.
+2. **A gateway of v0.4.0 does not,** and its code is released. Replicas refuse such a gateway once version 5 is active, which ends this case.
+3. **A gateway that has already signed cannot.** If the original is ordered after the gateway's last read, the gateway has seen exactly what it sees in a run without any original, where it must sign.
+   This needs a change of the agent while the request is in flight, and an old gateway at the other agent. It too ends with version 5.
+
+Tests: `TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID`, `TestFundingIsRefusedIfEarlierIDsAreUnreadable`, and the expected failure `TestReleasedGatewayDoesNotFundAgainUnderTheCleanID`.

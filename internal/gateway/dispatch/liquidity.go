@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/payment"
@@ -10,32 +11,28 @@ import (
 // SubmitLiquidity is Submit for one funding or defunding. If another agent holds an unclean spelling of the ID of row,
 // the row gets that transfer's outcome or, with other content, duplicate_id. An outcome of its exact spelling takes precedence.
 func (t *Term) SubmitLiquidity(ctx context.Context, index *UncleanLiquidityIndex, row Row, attempt *Attempt) ([]Outcome, error) {
-	// The repeat of an own transfer does not wait for history.
-	if !index.isComplete(row.date == 0) {
-		holders, err := t.FindHolders(ctx, row.subjects[:1])
-		if err != nil {
-			return nil, err
-		}
-		if row.matchesRecord(holders[0]) {
-			return t.Submit(ctx, []Row{row}, attempt)
-		}
+	cleanID := payment.CleanPaymentID(row.subjects[0].Text)
+	if !index.mayContain(cleanID) {
+		return t.Submit(ctx, []Row{row}, attempt)
 	}
-	savedRows, err := index.findRows(ctx, t, &row)
+	// The repeat of an own transfer does not wait for history.
+	holders, err := t.FindHolders(ctx, row.subjects[:1])
 	if err != nil {
 		return nil, err
 	}
+	if row.matchesRecord(holders[0]) {
+		return t.Submit(ctx, []Row{row}, attempt)
+	}
+	records, err := index.findRecords(ctx, t, cleanID)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent, because the ID could not be compared with other agents' fundings and defundings "+
+			"from before protocol version 5: %w; an export and the setting gateway.unclean_liquidity_ids can replace this comparison", err)
+	}
 	var repeat *outgoingindex.Record
-	for _, saved := range savedRows {
-		// If the ledger no longer holds saved, it refuses every transfer with that date itself.
-		held, err := t.FindLiquidityRepeat(ctx, &saved)
-		if err != nil {
-			return nil, err
-		}
-		if held != nil {
-			row.refusal = payment.ReasonDuplicateID
-		}
-		if row.matchesRecord(held) {
-			repeat = held
+	for _, record := range records {
+		row.refusal = payment.ReasonDuplicateID
+		if row.matchesRecord(record) {
+			repeat = record
 		}
 	}
 	outcomes, err := t.Submit(ctx, []Row{row}, attempt)

@@ -73,14 +73,30 @@ func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment
 
 // queryLiquidity returns the response to payment.KindQueryLiquidity for member.
 func (s *state) queryLiquidity(member int, endSequence uint64) []byte {
-	var positions []payment.LiquidityPosition
+	listing := payment.LiquidityListing{HasEvicted: s.hasEvictedLiquidity(member, endSequence)}
 	for index := range s.liquidity.records {
 		record := &s.liquidity.records[index]
 		if record.Execution.Sequence < endSequence && int(record.Agent) != member && !record.isExpired(s.calendar.Cutoff) {
-			positions = append(positions, payment.LiquidityPosition{Sequence: record.Execution.Sequence, Index: record.Execution.Index, Date: record.Date})
+			listing.Positions = append(listing.Positions, payment.LiquidityPosition{Sequence: record.Execution.Sequence, Index: record.Execution.Index})
 		}
 	}
-	return payment.EncodeLiquidityPositions(positions)
+	return payment.EncodeLiquidityListing(listing)
+}
+
+// hasEvictedLiquidity reports whether a filter may hold an unexpired transfer that another agent than member saved before endSequence.
+func (s *state) hasEvictedLiquidity(member int, endSequence uint64) bool {
+	for agent, filter := range s.liquidity.undatedFilters {
+		if agent != member && filter.keyCount > 0 {
+			return true
+		}
+	}
+	lastDay := s.findDay(endSequence, endSequence).Partition
+	for _, filter := range s.liquidity.filters {
+		if int(filter.agent) != member && min(filter.lastDay, lastDay) >= s.calendar.Cutoff {
+			return true
+		}
+	}
+	return false
 }
 
 // moveLiquidity executes a funding or defunding that member signed, and returns the owner of its account.
