@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,7 +8,7 @@ import (
 
 // checkPath returns ErrFileLost unless a start would find the synced records of the segment. An error that says nothing
 // about the file is ignored, because the sync has succeeded.
-func (w *segmentWriter) checkPath(fileSystem FileSystem) error {
+func (w *segmentWriter) checkPath(fileSystem FileSystem, id label) error {
 	status, err := fileSystem.Stat(w.name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -22,25 +21,39 @@ func (w *segmentWriter) checkPath(fileSystem FileSystem) error {
 	// A copy of a backup over the file changes neither its identity nor its size.
 	var actual [headerSize]byte
 	_, err = w.file.ReadAt(actual[:], int64(w.checkedHeader.offset))
-	if err == nil && w.checkedHeader.isOverwrittenBy(actual[:]) {
+	if err == nil && w.isHeaderOverwritten(actual, id) {
 		return fmt.Errorf("%w: the record at offset %d of %s has been overwritten", ErrFileLost, w.checkedHeader.offset, w.name)
 	}
 	w.checkedHeader = w.lastHeader
 	return nil
 }
 
-// isOverwrittenBy reports whether actual has neither the fields nor the checksum of the header. A header that keeps
-// one of them is only damaged, and recovery finds the records around it.
-func (h *writtenHeader) isOverwrittenBy(actual []byte) bool {
-	hasFields := bytes.Equal(actual[:headerChecksumOffset], h.content[:headerChecksumOffset])
-	hasChecksum := bytes.Equal(actual[headerChecksumOffset:], h.content[headerChecksumOffset:])
-	return !hasFields && !hasChecksum
+// isHeaderOverwritten reports whether actual, which was read at the offset of w.checkedHeader, comes from another copy
+// of the segment: it is the valid header of another record, or it keeps less than half of the header's nonzero bytes.
+// Any other difference is damage, and recovery finds the records around it.
+func (w *segmentWriter) isHeaderOverwritten(actual [headerSize]byte, id label) bool {
+	expected := &w.checkedHeader
+	if actual == expected.content {
+		return false
+	}
+	nonzeroCount, keptCount := 0, 0
+	for index, value := range expected.content {
+		// A zero byte would also match the unwritten part of a backup.
+		if value == 0 {
+			continue
+		}
+		nonzeroCount++
+		if actual[index] == value {
+			keptCount++
+		}
+	}
+	return 2*keptCount < nonzeroCount || hasValidHeader(actual[:], id.salt, id.segment, uint32(expected.offset))
 }
 
 // checkActiveFiles follows every sync of the log, so that no vote rests on a file that a start would not find.
 // It is a writer method.
 func (s *Store) checkActiveFiles() error {
-	err := s.segment.checkPath(s.fileSystem)
+	err := s.segment.checkPath(s.fileSystem, s.newest)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(err, s.restoreActiveSegment())
 	}

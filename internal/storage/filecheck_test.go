@@ -11,7 +11,6 @@ import (
 
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/testing/faultfs"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -155,7 +154,7 @@ func TestTwoDamagedBitsInTheActiveSegmentStopNoSync(t *testing.T) {
 		_, err = segment.WriteAt([]byte{content[offset] ^ 1, content[offset+1] ^ 1}, int64(offset))
 		require.NoError(t, err)
 	}
-	knownbug.ExpectFailure(t, "H1101", func(t testing.TB) { require.NoError(t, syncErr) })
+	require.NoError(t, syncErr)
 }
 
 func TestStoreWritesNothingToAReplacedDirectory(t *testing.T) {

@@ -7,7 +7,7 @@ The outbox's open runs and the access log had the same fault.
 |---|---|
 | Every sync of the log is followed by one `stat` and one read of a record header | A periodic check lets votes out for its whole period. The link count of the descriptor misses a rename and a mount. `inotify` misses a mount, and the simulator cannot run it |
 | The header that is read is the last one of the previous sync | `cp` of a backup keeps the inode and the size, and the newest record is written after it, so it is always intact |
-| A header counts as overwritten only if both its fields and its checksum differ | The first version stopped for any difference, so one flipped bit stopped a replica, in about one of 400 simulator seeds (H1101) |
+| A header counts as overwritten only if it is another valid one, or keeps less than half of its nonzero bytes | The first version stopped for any difference, so one flipped bit stopped a replica, in about one of 400 simulator seeds. The second stopped if fields and checksum both differed, in one of 40,139 (H1101) |
 | A deleted newest segment is written again before the process stops | Stopping alone discards the only copy of the votes, and one job may hit more than f replicas. Continuing would hide the job from the operator |
 | The loss of an older file is a gap | Stopping gains nothing: the next start lists the same blocks as stored |
 | Summaries keep the lost blocks | The first version forgot them, so a file that was moved away for a few seconds stayed unused for good |
