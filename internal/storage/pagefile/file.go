@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -40,6 +41,8 @@ type Directory struct {
 	// closeMutex guards isClosed, and is held for reading while a file is written or removed.
 	closeMutex sync.RWMutex
 	isClosed   bool
+	// sharedTags holds up to sharedTagGroupCount values of *tagGroup, for the blocks that no file has pinned.
+	sharedTags sync.Map
 }
 
 // NewDirectory requires that HashDirectoryName exists in fileSystem. source may be nil.
@@ -68,8 +71,11 @@ type File struct {
 	directory   *Directory
 	name        string
 	initialSize int64
-	// tags holds a *groupTags for each multiple of MaxTransferSize that ReadTaggedAt has read.
-	tags sync.Map
+	// serial is unique in the process.
+	serial int64
+	// pinnedTags holds a *tagGroup for each used multiple of MaxTransferSize below pinnedSize.
+	pinnedTags sync.Map
+	pinnedSize atomic.Int64
 
 	// contentMutex guards the next fields, and is never held during I/O.
 	contentMutex sync.RWMutex
@@ -85,12 +91,12 @@ type File struct {
 
 // NewFile returns the file called name, with one reference. A new file has the zero Description.
 func (d *Directory) NewFile(name string, initial Description) *File {
-	f := &File{directory: d, name: name, initialSize: initial.Size, size: initial.Size, referenceCount: 1}
+	f := &File{directory: d, name: name, serial: lastFileSerial.Add(1), initialSize: initial.Size, size: initial.Size, referenceCount: 1}
 	for _, extent := range initial.ListExtents() {
 		f.extents = append(f.extents, &extentState{Extent: extent})
 	}
 	if initial.Size == 0 {
-		f.tail = &tail{partialPages: map[int64]*partialPage{}}
+		f.tail = &tail{file: f, partialPages: map[int64]*partialPage{}}
 	}
 	return f
 }
@@ -217,14 +223,28 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // ReadUpTo is ReadAt that stops without an error at the end of the file.
 func (r *Reader) ReadUpTo(buffer []byte, offset int64) (count int, _ error) {
-	_, err := r.file.visitPages(r.opened, offset, offset+int64(len(buffer)), func(data []byte, _ int64) error {
-		count += copy(buffer[count:], data)
-		return nil
-	})
-	if err != nil {
-		return 0, err
+	fileSize := r.file.GetSize()
+	end := min(fileSize, offset+int64(len(buffer)))
+	for offset < end {
+		size := min(end-offset, MaxTransferSize-offset%MaxTransferSize)
+		if part := buffer[count:][:size]; !r.readTaggedBlocks(part, offset, fileSize) {
+			if err := r.readHashedPages(part, offset); err != nil {
+				return 0, err
+			}
+		}
+		count += int(size)
+		offset += size
 	}
 	return count, nil
+}
+
+// readHashedPages fills buffer, which lies within the file, from pages that their hashes prove.
+func (r *Reader) readHashedPages(buffer []byte, offset int64) error {
+	_, err := r.file.visitPages(r.opened, offset, offset+int64(len(buffer)), func(data []byte, dataOffset int64) error {
+		copy(buffer[dataOffset-offset:], data)
+		return nil
+	})
+	return err
 }
 
 // DisableReadahead suits random reads.

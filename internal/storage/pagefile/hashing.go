@@ -7,6 +7,7 @@ import (
 
 // tail is the end of a file that this process writes. Its hashes come from the writer's memory, never from the disk.
 type tail struct {
+	file *File
 	// start is a multiple of MaxExtentSize. The hash file has received the hashes of the whole pages below savedEnd.
 	start, savedEnd int64
 	// hashes has those of the whole pages from start on.
@@ -37,6 +38,7 @@ func (t *tail) addPagePart(data []byte, offset int64) {
 	hash, hashOffset := sha256.Sum256(data), getHashOffset(pageStart-t.start)
 	t.hashes = append(t.hashes, make([]byte, max(0, hashOffset+hashSize-int64(len(t.hashes))))...)
 	copy(t.hashes[hashOffset:], hash[:])
+	t.file.storeTags(data, pageStart)
 }
 
 func (t *tail) addRange(data []byte, offset int64) {
@@ -55,7 +57,7 @@ func (f *File) PrepareAppend() error {
 	if f.contentMutex.RUnlock(); isPrepared {
 		return nil
 	}
-	loaded := &tail{start: f.initialSize / MaxExtentSize * MaxExtentSize, savedEnd: f.initialSize, partialPages: map[int64]*partialPage{}}
+	loaded := &tail{file: f, start: f.initialSize / MaxExtentSize * MaxExtentSize, savedEnd: f.initialSize, partialPages: map[int64]*partialPage{}}
 	if _, err := f.visitPages(nil, loaded.start, f.initialSize, func(data []byte, offset int64) error {
 		loaded.addRange(data, offset)
 		return nil

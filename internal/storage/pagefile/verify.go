@@ -54,6 +54,9 @@ func (f *File) readPages(opened storage.File, buffer []byte, start int64) (data 
 		}
 		return err
 	})
+	if err == nil && hashes != nil {
+		f.storeTags(data, start)
+	}
 	return data, downloadedSize, err
 }
 

@@ -133,6 +133,9 @@ func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error
 			return err
 		}
 		header.setEntries(m.output.id+bucket, m.output.entryCount, entries)
+		if m.output.headerTags != nil {
+			m.output.file.SetTag(&m.output.headerTags[bucket], header[:], m.output.getHeaderOffset(bucket))
+		}
 		if m.output.hasSecondFilters {
 			clear(secondHeader[:])
 			for encoded := range slices.Chunk(entries, entrySize) {

@@ -41,9 +41,11 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 		s.files[name] = s.pageFiles.NewFile(name, description)
 	}
 	for _, r := range s.manifest.runs {
-		if r.file = s.files[r.getFileName()]; r.file == nil || !r.fitsIn(r.file.GetInitialSize()) {
+		file := s.files[r.getFileName()]
+		if file == nil || !r.fitsIn(file.GetInitialSize()) {
 			return nil, fmt.Errorf("%w: the manifest does not describe all of %s", ErrIndexDamaged, r.getFileName())
 		}
+		r.setFile(file)
 	}
 	if err := s.removeUnlistedFiles(); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,14 @@ const (
 
 	// goldenRatio is an odd multiplier that spreads every bit of a number over the upper bits.
 	goldenRatio = 0x9e3779b97f4a7c15
+)
+
+// Tags take memory in proportion to the keys, so only the upper levels, whose size is bounded, have all of them.
+const (
+	// Down to maxPinnedEntryDepth, the tags of entries take at most 5 MB.
+	maxPinnedEntryDepth = 1
+	// Down to maxHeaderTagDepth, the tags of single headers take at most 47 MB.
+	maxHeaderTagDepth = 2
 )
 
 // getMeanBucketEntries gives the large levels small filters, so that more of them fit the page cache. A
@@ -128,6 +137,21 @@ type run struct {
 	// lookup loads it, and holds headersMutex meanwhile.
 	headers      atomic.Pointer[[]byte]
 	headersMutex sync.Mutex
+	// headerTags has a tag for the first header of each bucket, from depth 1 to maxHeaderTagDepth.
+	headerTags []pagefile.Tag
+}
+
+// setFile gives r its file, and reserves the memory for its tags. The runs of one file come in order of headerOffset.
+func (r *run) setFile(file *pagefile.File) {
+	r.file = file
+	if r.node.depth <= maxPinnedEntryDepth {
+		file.PinTags(math.MaxInt64)
+	} else {
+		file.PinTags(r.headerOffset + r.getFiltersSize())
+	}
+	if r.node != root && r.node.depth <= maxHeaderTagDepth {
+		r.headerTags = make([]pagefile.Tag, r.bucketCount)
+	}
 }
 
 // Code implements protocol.Codable.
@@ -168,6 +192,11 @@ func (r *run) fitsIn(fileSize int64) bool {
 func (r *run) getBucket(hash uint64) uint64 {
 	bucket, _ := bits.Mul64(hash<<(levelBits*r.node.depth), r.bucketCount)
 	return bucket
+}
+
+// getHeaderOffset takes the index of a bucket, to which bucketCount is added for its second header.
+func (r *run) getHeaderOffset(headerIndex uint64) int64 {
+	return r.headerOffset + int64(headerIndex*bucketHeaderSize)
 }
 
 func (r *run) getEntryOffset(entryIndex uint64) int64 {
@@ -236,8 +265,12 @@ func closeRuns(runs []*run) (err error) {
 
 // readHeader returns scratch, or a part of headers.
 func (r *run) readHeader(file *pagefile.Reader, bucket uint64, scratch *bucketHeader) (*bucketHeader, error) {
+	if bucket < uint64(len(r.headerTags)) {
+		return scratch, file.ReadWithTag(scratch[:], r.getHeaderOffset(bucket), &r.headerTags[bucket])
+	}
 	if r.node != root {
-		return scratch, file.ReadTaggedAt(scratch[:], r.headerOffset+int64(bucket*bucketHeaderSize))
+		_, err := file.ReadAt(scratch[:], r.getHeaderOffset(bucket))
+		return scratch, err
 	}
 	if r.headers.Load() == nil {
 		r.headersMutex.Lock()

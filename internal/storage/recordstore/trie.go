@@ -82,7 +82,7 @@ func (r *replacement) addOutput(target node, expectedCount uint64) *run {
 	output.hasSecondFilters = target != root
 	r.outputs, r.fileSize = append(r.outputs, output), r.fileSize+output.getFiltersSize()
 	output.fileID = r.outputs[0].id
-	output.file = r.store.addFile(output.getFileName())
+	output.setFile(r.store.addFile(output.getFileName()))
 	return output
 }
 
