@@ -156,12 +156,13 @@ type segmentReader struct {
 	fileOffset int64
 	input      *bufio.Reader
 	salt       uint64
-	next       location
-	frame      []byte
+	// first is where the reader was opened.
+	first, next location
+	frame       []byte
 }
 
 func (s *Store) openSegment(start location, bufferSize int) (_ *segmentReader, err error) {
-	r := &segmentReader{name: start.getSegmentName(), fileOffset: start.getFileOffset(), salt: s.salt, next: start}
+	r := &segmentReader{name: start.getSegmentName(), fileOffset: start.getFileOffset(), salt: s.salt, first: start, next: start}
 	file := s.getFile(r.name)
 	if file == nil {
 		return nil, fmt.Errorf("%w: the manifest does not describe %s", ErrDamaged, r.name)
@@ -169,6 +170,17 @@ func (s *Store) openSegment(start location, bufferSize int) (_ *segmentReader, e
 	r.file, err = file.OpenReader()
 	r.input = bufio.NewReaderSize(r, bufferSize)
 	return r, classifyReadError(err, r.name)
+}
+
+// moveTo makes start the next frame, unless it is in another segment.
+func (r *segmentReader) moveTo(start location) (isInSegment bool) {
+	if !start.isInSegmentOf(r.first) {
+		return false
+	}
+	r.next = start
+	r.fileOffset = start.getFileOffset()
+	r.input.Reset(r)
+	return true
 }
 
 // Read implements io.Reader for input.
@@ -198,16 +210,6 @@ func (r *segmentReader) readValue() (value []byte, err error) {
 	value = r.frame[frameHeaderSize:valueEnd]
 	r.next = r.next.skipFrame(value)
 	return value, nil
-}
-
-func (s *Store) readValue(start location) ([]byte, error) {
-	const typicalFrameSize = 256
-	reader, err := s.openSegment(start, typicalFrameSize)
-	if err != nil {
-		return nil, err
-	}
-	defer reader.file.Close()
-	return reader.readValue()
 }
 
 // scanLog calls visit with each frame from start up to the offset endOffset.

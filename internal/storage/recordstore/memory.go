@@ -34,6 +34,16 @@ func (t *memoryTable) appendLocations(locations []location, hash uint64) []locat
 	return locations
 }
 
+// markProbes sets mayBeRecent of the probes whose hash t has.
+func (t *memoryTable) markProbes(probes []probe) {
+	for index := range probes {
+		current := &probes[index]
+		for number := t.newest[current.hash>>(64-memoryBucketBits)]; number > 0 && !current.mayBeRecent; number = t.previous[number-1] {
+			current.mayBeRecent = t.entries[number-1].hash == current.hash
+		}
+	}
+}
+
 func (t *memoryTable) newSortedCursor() *cursor {
 	encoded := make([]byte, 0, len(t.entries)*entrySize)
 	var bucket []entry

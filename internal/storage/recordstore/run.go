@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/pagefile"
+	"mirova.example/viewsync/internal/support/memory"
 )
 
 // A run divides its node's range of hashes into equal buckets, so it needs no index in memory. It
@@ -100,6 +102,23 @@ func (h *bucketHeader) mayContain(hash uint64) bool {
 	return true
 }
 
+// appendProbedLines appends the cache lines of the first two probes of mayContain, which refuse most absent hashes.
+func (h *bucketHeader) appendProbedLines(addresses []uintptr, hash uint64) []uintptr {
+	for range 2 {
+		hash *= goldenRatio
+		offset, _ := getFilterBit(hash)
+		addresses = memory.AppendCacheLines(addresses, h[offset:][:1])
+	}
+	return addresses
+}
+
+// headerList holds consecutive bucket headers.
+type headerList []byte
+
+func (l headerList) getHeader(bucket uint64) *bucketHeader {
+	return (*bucketHeader)(l[bucket*bucketHeaderSize:])
+}
+
 // setEntries completes a header whose filter has the hashes of entries.
 func (h *bucketHeader) setEntries(seed, firstEntry uint64, entries []byte) {
 	binary.LittleEndian.PutUint64(h[:], firstEntry)
@@ -133,9 +152,9 @@ type run struct {
 	// reader is nil if each lookup opens the file.
 	reader    *pagefile.Reader
 	isMerging bool
-	// headers is a copy of the bucket headers if the run is in the root, whose runs every lookup reads. The first
-	// lookup loads it, and holds headersMutex meanwhile.
-	headers      atomic.Pointer[[]byte]
+	// headers is a verified copy of the bucket headers if the run is in the root, whose runs every lookup reads. Unless
+	// the merge has kept it, the first lookup loads it, and holds headersMutex meanwhile.
+	headers      atomic.Pointer[headerList]
 	headersMutex sync.Mutex
 	// headerTags has a tag for the first header of each bucket, from depth 1 to maxHeaderTagDepth.
 	headerTags []pagefile.Tag
@@ -263,55 +282,83 @@ func closeRuns(runs []*run) (err error) {
 	return err
 }
 
-// readHeader returns scratch, or a part of headers.
-func (r *run) readHeader(file *pagefile.Reader, bucket uint64, scratch *bucketHeader) (*bucketHeader, error) {
-	if bucket < uint64(len(r.headerTags)) {
-		return scratch, file.ReadWithTag(scratch[:], r.getHeaderOffset(bucket), &r.headerTags[bucket])
+// loadHeaders returns the headers of a run of the root.
+func (r *run) loadHeaders() (headerList, error) {
+	if loaded := r.headers.Load(); loaded != nil {
+		return *loaded, nil
 	}
-	if r.node != root {
-		_, err := file.ReadAt(scratch[:], r.getHeaderOffset(bucket))
-		return scratch, err
+	r.headersMutex.Lock()
+	defer r.headersMutex.Unlock()
+	if loaded := r.headers.Load(); loaded != nil {
+		return *loaded, nil
 	}
-	if r.headers.Load() == nil {
-		r.headersMutex.Lock()
-		defer r.headersMutex.Unlock()
+	file, err := r.file.OpenReader()
+	if err != nil {
+		return nil, err
 	}
-	if r.headers.Load() == nil {
-		headers := make([]byte, r.getHeadersSize())
-		if _, err := file.ReadAt(headers, r.headerOffset); err != nil {
+	defer file.Close()
+	headers := make(headerList, r.getHeadersSize())
+	if _, err := file.ReadAt(headers, r.headerOffset); err != nil {
+		return nil, err
+	}
+	for bucket := range r.bucketCount {
+		if err := r.checkHeader(headers.getHeader(bucket), bucket); err != nil {
 			return nil, err
 		}
-		r.headers.Store(&headers)
 	}
-	return (*bucketHeader)((*r.headers.Load())[bucket*bucketHeaderSize:]), nil
+	r.headers.Store(&headers)
+	return headers, nil
 }
 
-// appendLocations appends the location of each entry with hash. header is scratch space.
-func (r *run) appendLocations(locations []location, hash uint64, header *bucketHeader) (_ []location, err error) {
-	defer func() { err = classifyReadError(err, r.file.GetName()) }()
+// readHeader returns a verified header: scratch, or a part of r.headers. headerIndex is that of getHeaderOffset.
+func (r *run) readHeader(file *pagefile.Reader, headerIndex uint64, scratch *bucketHeader) (_ *bucketHeader, err error) {
+	switch {
+	case r.node == root:
+		headers, err := r.loadHeaders()
+		if err != nil {
+			return nil, err
+		}
+		return headers.getHeader(headerIndex), nil
+	case headerIndex < uint64(len(r.headerTags)):
+		err = file.ReadWithTag(scratch[:], r.getHeaderOffset(headerIndex), &r.headerTags[headerIndex])
+	default:
+		_, err = file.ReadAt(scratch[:], r.getHeaderOffset(headerIndex))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return scratch, r.checkHeader(scratch, headerIndex)
+}
+
+// appendLocations appends the location of each entry with hash. It uses the buffers of reader.
+func (r *run) appendLocations(locations []location, hash uint64, reader *keyReader) (_ []location, err error) {
 	file, bucket := r.reader, r.getBucket(hash)
 	if file == nil {
+		reader.closeSegment() // A read slot has one descriptor.
 		if file, err = r.openForLookups(); err != nil {
 			return nil, err
 		}
 		defer file.Close()
 	}
-	for index, filterHash := bucket, hash; index < r.getFilterCount()*r.bucketCount; index, filterHash = index+r.bucketCount, getSecondHash(filterHash) {
-		if header, err = r.readHeader(file, index, header); err != nil {
-			return nil, err
-		}
-		if err := r.checkHeader(header, index); err != nil || !header.mayContain(filterHash) {
+	header, err := r.readHeader(file, bucket, &reader.header)
+	if err != nil || !header.mayContain(hash) {
+		return locations, err
+	}
+	if r.hasSecondFilters {
+		header, err = r.readHeader(file, r.bucketCount+bucket, &reader.header)
+		if err != nil || !header.mayContain(getSecondHash(hash)) {
 			return locations, err
 		}
 	}
-	entries := make([]byte, header.getEntryCount()*entrySize)
-	if _, err := file.ReadAt(entries, r.getEntryOffset(header.getFirstEntry())); err != nil {
+	size := header.getEntryCount() * entrySize
+	reader.entries = slices.Grow(reader.entries[:0], size)[:size]
+	if _, err := file.ReadAt(reader.entries, r.getEntryOffset(header.getFirstEntry())); err != nil {
 		return nil, err
 	}
-	for offset := 0; offset < len(entries); offset += entrySize {
-		if e := decodeEntry(entries[offset:]); e.hash == hash {
+	for rest := reader.entries; len(rest) >= entrySize; rest = rest[entrySize:] {
+		if e := decodeEntry(rest); e.hash == hash {
 			locations = append(locations, e.location)
 		}
 	}
-	return locations, header.checkEntries(entries)
+	return locations, header.checkEntries(reader.entries)
 }

@@ -39,6 +39,9 @@ func newTrie(runs []*run) trie {
 	return t
 }
 
+// hasInnerNodes reports whether any run is below the root.
+func (t trie) hasInnerNodes() bool { return len(t) > min(len(t[root]), 1) }
+
 func countEntries(runs []*run) (entryCount uint64) {
 	for _, r := range runs {
 		entryCount += r.entryCount
