@@ -63,9 +63,5 @@ func (s *Store) addEntries(keys []string, start location) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	entries := make([]entry, len(keys))
-	for index, key := range keys {
-		entries[index] = entry{s.hashKey(key), start}
-	}
-	return s.applyChange(func(*content) ([]entry, error) { return entries, nil })
+	return s.applyChange(func(*content) ([]entry, error) { return s.appendEntries(nil, Record{Keys: keys}, start) })
 }

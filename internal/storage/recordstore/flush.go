@@ -65,7 +65,7 @@ func (s *Store) beginFlush() (hasChanged bool) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.pending = &flush{content: s.content, table: s.active, segments: s.unsyncedSegments}
-	s.active, s.unsyncedSegments, s.hasChanged = &memoryTable{}, map[string]*segmentWriter{}, false
+	s.active, s.unsyncedSegments, s.hasChanged = s.spareTable, map[string]*segmentWriter{}, false
 	return true
 }
 
@@ -123,8 +123,10 @@ func (s *Store) completeFlush() error {
 		return err
 	}
 	s.memoryMutex.Lock()
-	defer s.memoryMutex.Unlock()
 	s.pending = nil
+	s.memoryMutex.Unlock()
+	pending.table.removeEntries()
+	s.spareTable = pending.table
 	return nil
 }
 

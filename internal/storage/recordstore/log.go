@@ -88,17 +88,27 @@ func (s *Store) recordWrites(writes []logWrite) {
 	}
 }
 
-// encodeFrames returns the frames of records, which begin at starts and end at the log sizes of next.
-func (s *Store) encodeFrames(records []Record, starts []location, next *content) (writes []logWrite) {
-	for recordIndex, start := range starts {
+// encodeFrames returns the frames of records, which begin at buffers.starts.
+func (s *Store) encodeFrames(records []Record, buffers *appendBuffers) []logWrite {
+	if len(records) == 0 {
+		return nil
+	}
+	var totalSize location
+	for index := range records {
+		totalSize = totalSize.skipFrame(records[index].Value)
+	}
+	writes := []logWrite{{buffers.starts[0], slices.Grow(buffers.frames[:0], int(totalSize))}}
+	for recordIndex, start := range buffers.starts {
 		index := slices.IndexFunc(writes, func(write logWrite) bool { return start.isInSegmentOf(write.start) })
 		if index < 0 {
-			index, writes = len(writes), append(writes, logWrite{start, make([]byte, 0, next.logs[start.getPartition()].size-start.getOffset())})
+			index = len(writes)
+			writes = append(writes, logWrite{start: start})
 		}
 		write, value := &writes[index], records[recordIndex].Value
 		frames := append(binary.LittleEndian.AppendUint16(write.frames, uint16(len(value))), value...)
 		write.frames = binary.LittleEndian.AppendUint32(frames, computeChecksum(s.salt+uint64(start), frames[len(write.frames):]))
 	}
+	buffers.frames = writes[0].frames
 	return writes
 }
 

@@ -15,14 +15,6 @@ func (s *Store) hashKey(key string) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
-func (s *Store) appendEntries(entries []entry, value []byte, start location) ([]entry, error) {
-	keys, err := s.options.ListKeys(value)
-	for _, key := range keys {
-		entries = append(entries, entry{s.hashKey(key), start})
-	}
-	return entries, err
-}
-
 // Find returns for each key the values that have it, in any order.
 func (s *Store) Find(keys []string) ([][][]byte, error) {
 	return s.FindSelected(keys, func(int, []byte) (isSelected, isLast bool) { return true, false })

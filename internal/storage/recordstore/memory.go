@@ -25,6 +25,18 @@ func (t *memoryTable) addEntries(entries []entry) {
 	}
 }
 
+// removeEntries empties t. It keeps the capacity unless most of that was unused.
+func (t *memoryTable) removeEntries() {
+	const maxCapacityRatio = 4
+	if cap(t.entries) > maxCapacityRatio*len(t.entries) {
+		t.entries = nil
+		t.previous = nil
+	}
+	t.entries = t.entries[:0]
+	t.previous = t.previous[:0]
+	clear(t.newest[:])
+}
+
 func (t *memoryTable) appendLocations(locations []location, hash uint64) []location {
 	for number := t.newest[hash>>(64-memoryBucketBits)]; number > 0; number = t.previous[number-1] {
 		if e := t.entries[number-1]; e.hash == hash {

@@ -30,7 +30,7 @@ func openStore(ctx context.Context, directory string, options Options) (*Store, 
 	s := &Store{
 		directory: directory, options: options, pageFiles: pagefile.NewDirectory(options.FileSystem, options.Source),
 		readSlots: make(chan struct{}, max(1, min(maxConcurrentReads, options.MaxOpenFiles/4))), syncRequests: make(chan struct{}),
-		unsyncedSegments: map[string]*segmentWriter{}, active: &memoryTable{}, files: map[string]*pagefile.File{},
+		unsyncedSegments: map[string]*segmentWriter{}, active: &memoryTable{}, spareTable: &memoryTable{}, files: map[string]*pagefile.File{},
 	}
 	s.failures.cancelDownloads, s.pageFiles.ReadErrorTimeout = s.pageFiles.CancelDownloads, options.ReadErrorTimeout
 	if err := s.loadManifest(ctx); err != nil {

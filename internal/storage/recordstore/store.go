@@ -20,20 +20,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/pagefile"
 )
-
-// recordsPerHasher is the number of records whose keys Append hashes on one goroutine.
-const recordsPerHasher = 4096
 
 // DefaultReadErrorTimeout is the Options.ReadErrorTimeout of NewOptions.
 const DefaultReadErrorTimeout = 20 * time.Second
@@ -47,6 +41,8 @@ func (p Partition) isDropped(cutoff Partition) bool { return p != 0 && p < cutof
 type Record struct {
 	Partition Partition
 	Value     []byte
+	// Keys, unless it is nil, is the result of Options.ListKeys for Value, and saves Append that call.
+	Keys []string
 }
 
 // Options configure a Store.
@@ -113,11 +109,14 @@ type Store struct {
 
 	// The mutexes are declared in the order in which they are acquired.
 	syncMutex sync.Mutex
+	// spareTable is empty, and replaces active at the next flush. syncMutex guards it.
+	spareTable *memoryTable
 
 	// appendMutex is held while the logs are written.
 	appendMutex      sync.Mutex
 	unsyncedSegments map[string]*segmentWriter
 	hasChanged       bool
+	appendBuffers    appendBuffers
 
 	// manifestMutex guards manifest, which equals the file, and the isMerging field of its runs.
 	manifestMutex sync.Mutex
@@ -174,44 +173,6 @@ func (s *Store) getContent() content {
 // GetState returns the state of the latest change, which is empty in a new store.
 func (s *Store) GetState() []byte { return s.getContent().state }
 
-// Append atomically adds records and replaces the caller's state, which it retains. Both become
-// durable at the next Sync. After an error nothing has changed.
-func (s *Store) Append(records []Record, state []byte) error {
-	return s.applyChange(func(next *content) ([]entry, error) {
-		next.state = state
-		starts := make([]location, len(records))
-		for index, record := range records {
-			if record.Partition.isDropped(next.cutoff) || len(record.Value) > MaxValueSize {
-				return nil, fmt.Errorf("record has partition %d and %d bytes, expected partition 0 or at least %d, and at most %d bytes",
-					record.Partition, len(record.Value), next.cutoff, MaxValueSize)
-			}
-			starts[index] = newLocation(record.Partition, next.logs[record.Partition].size)
-			size := starts[index].skipFrame(record.Value).getOffset()
-			next.logs[record.Partition] = logSizes{size: size, indexedSize: size}
-		}
-		var hashers errgroup.Group
-		parts := make([][]entry, len(records)/recordsPerHasher+1)
-		hashPart := func(part int) (err error) {
-			first, end := part*recordsPerHasher, min((part+1)*recordsPerHasher, len(records))
-			entries := make([]entry, 0, end-first)
-			for index := first; index < end && err == nil; index++ {
-				entries, err = s.appendEntries(entries, records[index].Value, starts[index])
-			}
-			parts[part] = entries
-			return err
-		}
-		for part := range len(parts) - 1 {
-			hashers.Go(func() error { return hashPart(part) })
-		}
-		writes := s.encodeFrames(records, starts, next)
-		if err := cmp.Or(s.writeLogs(writes), hashPart(len(parts)-1), hashers.Wait()); err != nil {
-			return nil, err
-		}
-		s.recordWrites(writes)
-		return slices.Concat(parts...), nil
-	})
-}
-
 // DropPartitionsBefore atomically drops the partitions from 1 to cutoff-1, and replaces the
 // caller's state. The next Sync deletes their logs, and merges leave out their index entries.
 func (s *Store) DropPartitionsBefore(cutoff Partition, state []byte) error {
@@ -261,7 +222,7 @@ func (s *Store) indexLogs(ctx context.Context) error {
 	for partition, sizes := range s.getContent().logs {
 		var entries []entry
 		err := s.scanLog(ctx, newLocation(partition, sizes.indexedSize), sizes.size, func(start, end location, value []byte) (err error) {
-			if entries, err = s.appendEntries(entries, value, start); err != nil {
+			if entries, err = s.appendEntries(entries, Record{Value: value}, start); err != nil {
 				return fmt.Errorf("%w: %w", ErrDamaged, err)
 			}
 			if len(entries) < batchSize && end.getOffset() < sizes.size {
@@ -295,7 +256,7 @@ func (s *Store) Scan(ctx context.Context, visit func(Record) error) error {
 // ScanPartition is Scan for one partition.
 func (s *Store) ScanPartition(ctx context.Context, partition Partition, visit func(Record) error) error {
 	return s.failures.keepIfPermanent(s.scanLog(ctx, newLocation(partition, 0), s.getContent().logs[partition].size, func(_, _ location, value []byte) error {
-		return visit(Record{partition, value})
+		return visit(Record{Partition: partition, Value: value})
 	}))
 }
 

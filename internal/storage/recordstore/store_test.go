@@ -54,7 +54,7 @@ func getCount(s *Store) int {
 func appendNumbers(s *Store, count int) error {
 	first, records := getCount(s), make([]Record, count)
 	for index := range records {
-		records[index] = Record{Partition((first + index) % 3), []byte(formatValue(first + index))}
+		records[index] = Record{Partition: Partition((first + index) % 3), Value: []byte(formatValue(first + index))}
 	}
 	return s.Append(records, []byte(strconv.Itoa(first+count)))
 }
