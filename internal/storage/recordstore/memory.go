@@ -60,6 +60,9 @@ func (t *memoryTable) newSortedCursor() *cursor {
 	encoded := make([]byte, 0, len(t.entries)*entrySize)
 	var bucket []entry
 	for _, number := range &t.newest {
+		if number == 0 {
+			continue
+		}
 		for bucket = bucket[:0]; number > 0; number = t.previous[number-1] {
 			bucket = append(bucket, t.entries[number-1])
 		}

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"mirova.example/viewsync/internal/storage"
@@ -66,6 +69,15 @@ func (c *cursor) readBucket() error {
 	return nil
 }
 
+func newSectionReader(file io.ReaderAt, offset, size int64) *bufio.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(file, offset, size), int(min(size, streamBufferSize)))
+}
+
+// newSectionWriter returns a writer for about expectedSize bytes.
+func newSectionWriter(file io.WriterAt, offset, expectedSize int64) *bufio.Writer {
+	return bufio.NewWriterSize(io.NewOffsetWriter(file, offset), int(min(expectedSize, streamBufferSize)))
+}
+
 // readRuns calls use with a cursor at the start of each run.
 func readRuns(runs []*run, use func([]*cursor) error) error {
 	var cursors []*cursor
@@ -78,8 +90,8 @@ func readRuns(runs []*run, use func([]*cursor) error) error {
 		c := &cursor{
 			run:     r,
 			file:    file,
-			headers: bufio.NewReaderSize(io.NewSectionReader(file, r.headerOffset, r.getHeadersSize()), streamBufferSize),
-			bodies:  bufio.NewReaderSize(io.NewSectionReader(file, r.getEntryOffset(0), int64(r.entryCount*entrySize)), streamBufferSize),
+			headers: newSectionReader(file, r.headerOffset, r.getHeadersSize()),
+			bodies:  newSectionReader(file, r.getEntryOffset(0), int64(r.entryCount*entrySize)),
 		}
 		if err := c.readBucket(); err != nil {
 			return err
@@ -92,10 +104,13 @@ func readRuns(runs []*run, use func([]*cursor) error) error {
 // merger writes one run from the entries of its node that cursors have next.
 type merger struct {
 	*replacement
-	output  *run
+	output *run
+	// cursors are merged in their order, so the smallest come first.
 	cursors []*cursor
 	// cutoff must be durable no later than output, which lacks the entries of dropped partitions.
 	cutoff Partition
+	// These are the buffers of mergeBucket.
+	merged, taken, spare []byte
 }
 
 // hashingFile records each write in pages.
@@ -120,34 +135,48 @@ func (m *merger) writeRun(ctx context.Context) error {
 	return errors.Join(m.writeBuckets(ctx, hashingFile{file, m.output.file}), file.Close())
 }
 
-func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error) {
-	headers := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.headerOffset), streamBufferSize)
-	bodies := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.getEntryOffset(0)), streamBufferSize)
-	secondHeaders := bufio.NewWriterSize(io.NewOffsetWriter(file, m.output.headerOffset+m.output.getHeadersSize()), int(min(streamBufferSize, m.output.getFiltersSize()-m.output.getHeadersSize())))
+// completeHeaders completes header, which has the filter of entries, and builds secondHeader if the run has those.
+func (r *run) completeHeaders(bucket uint64, entries []byte, header, secondHeader *bucketHeader) {
+	header.setEntries(r.id+bucket, r.entryCount, entries)
+	if r.headerTags != nil {
+		r.file.SetTag(&r.headerTags[bucket], header[:], r.getHeaderOffset(bucket))
+	}
+	if kept := r.headers.Load(); kept != nil {
+		*kept.getHeader(bucket) = *header
+	}
+	if r.hasSecondFilters {
+		clear(secondHeader[:])
+		for rest := entries; len(rest) >= entrySize; rest = rest[entrySize:] {
+			secondHeader.addHash(getSecondHash(decodeEntry(rest).hash))
+		}
+		secondHeader.setEntries(r.id+r.bucketCount+bucket, r.entryCount, entries)
+	}
+}
+
+func (m *merger) writeBuckets(ctx context.Context, file storage.File) error {
+	headersSize := m.output.getHeadersSize()
+	headers := newSectionWriter(file, m.output.headerOffset, headersSize)
+	secondHeaders := newSectionWriter(file, m.output.headerOffset+headersSize, m.output.getFiltersSize()-headersSize)
+	bodies := newSectionWriter(file, m.output.entryOffset, int64(m.output.bucketCount*getMeanBucketEntries(m.output.node.depth)*entrySize))
+	if m.output.node == root && !m.store.options.IsReadRarely {
+		m.output.headers.Store(new(make(headerList, headersSize)))
+	}
 	var header, secondHeader bucketHeader
-	var entries []byte
 	chunkStartTime := time.Now()
 	for bucket := range m.output.bucketCount {
 		clear(header[:])
-		if entries, err = m.appendBucket(entries[:0], bucket, &header); err != nil {
+		entries, err := m.mergeBucket(bucket, &header)
+		if err != nil {
 			return err
 		}
-		header.setEntries(m.output.id+bucket, m.output.entryCount, entries)
-		if m.output.headerTags != nil {
-			m.output.file.SetTag(&m.output.headerTags[bucket], header[:], m.output.getHeaderOffset(bucket))
-		}
-		if m.output.hasSecondFilters {
-			clear(secondHeader[:])
-			for encoded := range slices.Chunk(entries, entrySize) {
-				secondHeader.addHash(getSecondHash(decodeEntry(encoded).hash))
-			}
-			secondHeader.setEntries(m.output.id+m.output.bucketCount+bucket, m.output.entryCount, entries)
-			_, _ = secondHeaders.Write(secondHeader[:])
-		}
+		m.output.completeHeaders(bucket, entries, &header, &secondHeader)
 		m.output.entryCount += uint64(len(entries) / entrySize)
 		// Flush returns the errors of these writes.
 		_, _ = headers.Write(header[:])
 		_, _ = bodies.Write(entries)
+		if m.output.hasSecondFilters {
+			_, _ = secondHeaders.Write(secondHeader[:])
+		}
 		if !m.output.endsChunk(bucket) {
 			continue
 		}
@@ -167,27 +196,58 @@ func (m *merger) writeBuckets(ctx context.Context, file storage.File) (err error
 	return nil
 }
 
-// appendBucket appends the entries of one bucket, and adds their hashes to header.
-func (m *merger) appendBucket(entries []byte, bucket uint64, header *bucketHeader) ([]byte, error) {
-	for {
-		var source *cursor
-		var next entry
-		for _, c := range m.cursors {
-			if len(c.entries) > 0 && (source == nil || decodeEntry(c.entries).hash < next.hash) {
-				source, next = c, decodeEntry(c.entries)
-			}
+// takeEntries appends to buffer, and skips, the entries whose hash is at most lastHash.
+func (c *cursor) takeEntries(buffer []byte, lastHash uint64) ([]byte, error) {
+	for len(c.entries) > 0 {
+		count := sort.Search(len(c.entries)/entrySize, func(index int) bool { return decodeEntry(c.entries[index*entrySize:]).hash > lastHash })
+		buffer = append(buffer, c.entries[:count*entrySize]...)
+		c.entries = c.entries[count*entrySize:]
+		if len(c.entries) > 0 {
+			break
 		}
-		if source == nil || getNode(next.hash, m.output.node.depth) != m.output.node || m.output.getBucket(next.hash) != bucket {
-			return entries, nil
-		}
-		if !next.location.getPartition().isDropped(m.cutoff) {
-			entries = appendEntry(entries, next)
-			header.addHash(next.hash)
-		}
-		if source.entries = source.entries[entrySize:]; len(source.entries) == 0 {
-			if err := source.readBucket(); err != nil {
-				return nil, err
-			}
+		if err := c.readBucket(); err != nil {
+			return nil, err
 		}
 	}
+	return buffer, nil
+}
+
+// mergeEntries returns the entries of left and right, which are in order of hash, in that order. It overwrites buffer.
+func mergeEntries(buffer, left, right []byte) []byte {
+	merged := slices.Grow(buffer[:0], len(left)+len(right))[:len(left)+len(right)]
+	leftOffset, rightOffset := 0, 0
+	for leftOffset < len(left) && rightOffset < len(right) {
+		next, other := decodeEntry(left[leftOffset:]), decodeEntry(right[rightOffset:])
+		// The order of random hashes is unpredictable, so a mask replaces the branch.
+		_, isRightFirst := bits.Sub64(other.hash, next.hash, 0)
+		output := merged[leftOffset+rightOffset:][:entrySize]
+		binary.LittleEndian.PutUint64(output, next.hash^(next.hash^other.hash)&-isRightFirst)
+		binary.LittleEndian.PutUint64(output[8:], uint64(next.location)^uint64(next.location^other.location)&-isRightFirst)
+		rightOffset += int(isRightFirst) * entrySize
+		leftOffset += int(1-isRightFirst) * entrySize
+	}
+	// One of the two is exhausted.
+	copy(merged[leftOffset+rightOffset:], left[leftOffset:])
+	copy(merged[leftOffset+rightOffset:], right[rightOffset:])
+	return merged
+}
+
+// mergeBucket returns the entries of one bucket, which are valid until the next call, and adds their hashes to header.
+func (m *merger) mergeBucket(bucket uint64, header *bucketHeader) (_ []byte, err error) {
+	lastHash := m.output.getLastHash(bucket)
+	m.merged = m.merged[:0]
+	for _, source := range m.cursors {
+		if m.taken, err = source.takeEntries(m.taken[:0], lastHash); err != nil {
+			return nil, err
+		}
+		m.merged, m.spare = mergeEntries(m.spare, m.merged, m.taken), m.merged
+	}
+	kept := m.merged[:0]
+	for rest := m.merged; len(rest) >= entrySize; rest = rest[entrySize:] {
+		if next := decodeEntry(rest); !next.location.getPartition().isDropped(m.cutoff) {
+			kept = appendEntry(kept, next)
+			header.addHash(next.hash)
+		}
+	}
+	return kept, nil
 }

@@ -78,10 +78,8 @@ func getFilterBit(probe uint64) (offset uint8, mask byte) {
 
 // getSecondHash continues the probes of hash.
 func getSecondHash(hash uint64) uint64 {
-	for range filterProbeCount {
-		hash *= goldenRatio
-	}
-	return hash
+	// The factor is goldenRatio to the power of filterProbeCount.
+	return hash * (goldenRatio * goldenRatio * goldenRatio * goldenRatio % (1 << 64))
 }
 
 func (h *bucketHeader) addHash(hash uint64) {
@@ -211,6 +209,14 @@ func (r *run) fitsIn(fileSize int64) bool {
 func (r *run) getBucket(hash uint64) uint64 {
 	bucket, _ := bits.Mul64(hash<<(levelBits*r.node.depth), r.bucketCount)
 	return bucket
+}
+
+// getLastHash returns the highest hash of the node for which getBucket returns bucket.
+func (r *run) getLastHash(bucket uint64) uint64 {
+	// That is ((bucket+1) * 2^64 - 1) / bucketCount, after the prefix.
+	last, _ := bits.Div64(bucket, math.MaxUint64, r.bucketCount)
+	prefixBits := levelBits * r.node.depth
+	return r.node.prefix<<(64-prefixBits) | last>>prefixBits
 }
 
 // getHeaderOffset takes the index of a bucket, to which bucketCount is added for its second header.

@@ -111,7 +111,7 @@ func (r *replacement) finishOutputs() (err error) {
 func (r *replacement) mergeInto(ctx context.Context, output *run, runs []*run, added []*cursor, cutoff Partition) error {
 	output.entryOffset = r.fileSize
 	err := readRuns(runs, func(cursors []*cursor) error {
-		return (&merger{r, output, append(cursors, added...), cutoff}).writeRun(ctx)
+		return (&merger{replacement: r, output: output, cursors: slices.Concat(added, cursors), cutoff: cutoff}).writeRun(ctx)
 	})
 	r.fileSize = output.getEntryOffset(output.entryCount)
 	return err
