@@ -124,7 +124,7 @@ func isLetter(character byte) bool { return character-'A' < 26 }
 
 func isDigit(character byte) bool { return character-'0' < 10 }
 
-func isAlphanumeric(text string) bool {
+func isAlphanumeric[Text string | []byte](text Text) bool {
 	for index := range len(text) {
 		if !isDigit(text[index]) && !isLetter(text[index]) {
 			return false
@@ -137,15 +137,19 @@ func isAlphanumeric(text string) bool {
 func getIBANRemainder(iban string) (remainder uint64) {
 	for _, part := range [...]string{iban[bbanOffset:], iban[:bbanOffset]} {
 		for _, character := range []byte(part) {
-			if isDigit(character) {
-				remainder = remainder*10 + uint64(character-'0')
-			} else {
-				remainder = remainder*100 + uint64(character-'A'+10)
-			}
+			remainder = appendIBANCharacter(remainder, character)
 			if remainder >= 1e16 {
 				remainder %= 97
 			}
 		}
 	}
 	return remainder % 97
+}
+
+// appendIBANCharacter appends a digit, or the two digits of a letter, to a decimal number.
+func appendIBANCharacter(number uint64, character byte) uint64 {
+	if isDigit(character) {
+		return number*10 + uint64(character-'0')
+	}
+	return number*100 + uint64(character-'A'+10)
 }

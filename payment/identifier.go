@@ -50,14 +50,26 @@ func getPrefixSize(text []byte) int {
 	return size
 }
 
-func appendIdentifier(buffer []byte, identifier string) []byte {
-	text := []byte(identifier)
+// appendUUID appends the 16 bytes of text, which satisfies isUUID.
+func appendUUID(buffer, text []byte) []byte {
+	order := binary.LittleEndian
+	buffer = order.AppendUint32(buffer, packNibbles(order.Uint64(text)))
+	buffer = order.AppendUint32(buffer, packNibbles(uint64(order.Uint32(text[9:]))|uint64(order.Uint32(text[14:]))<<32))
+	buffer = order.AppendUint32(buffer, packNibbles(uint64(order.Uint32(text[19:]))|uint64(order.Uint32(text[24:]))<<32))
+	return order.AppendUint32(buffer, packNibbles(order.Uint64(text[28:])))
+}
+
+// packNibbles converts eight hexadecimal digits to four bytes. It is the inverse of spreadNibbles and formatNibbles.
+func packNibbles(digits uint64) uint32 {
+	word := digits&(0x0f*lowBits) + digits>>6&lowBits*9
+	word = (word<<4 | word>>8) & 0x00ff00ff00ff00ff
+	word = (word | word>>8) & 0x0000ffff0000ffff
+	return uint32(word | word>>16)
+}
+
+func appendIdentifier(buffer, text []byte) []byte {
 	if isUUID(text) {
-		buffer = append(buffer, formUUID)
-		for _, group := range [...][2]int{{0, 8}, {9, 13}, {14, 18}, {19, 23}, {24, uuidTextSize}} {
-			buffer, _ = hex.AppendDecode(buffer, text[group[0]:group[1]]) // isUUID has checked the digits.
-		}
-		return buffer
+		return appendUUID(append(buffer, formUUID), text)
 	}
 	prefixSize := getPrefixSize(text)
 	if prefixSize > maxPrefixSize {

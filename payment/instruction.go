@@ -4,6 +4,8 @@
 //
 //	transfer        0x80 plus flags, amount (varint), ID, debtor, creditor, the optional
 //	                fields that the flags name, reference
+//	compact transfer 0x60 plus flags, further flags if any, amount (varint), ID, packed debtor and creditor,
+//	                the optional fields, deadline (6 bytes) if any, reference and details or an envelope
 //	open account    kind, account ID
 //	read balance    kind, account ID
 //	claim           kind, generation (8 bytes), announcement
@@ -145,6 +147,8 @@ type Instruction struct {
 	Fields
 	// MayOmitID lets Decode leave ID empty where it need not unpack the ID to validate the transfer.
 	MayOmitID bool
+	// PlaintextBuffer is memory that an Opener reuses.
+	PlaintextBuffer []byte
 	// buffers hold the ID, debtor, creditor and secondary IDs of a transfer.
 	buffers [3 + len(secondaryFields)]identifierBuffer
 }
@@ -184,6 +188,11 @@ type Fields struct {
 	EndToEndID     []byte
 	InstructionID  []byte
 	TransactionID  []byte
+	ExpiresAt      Deadline
+	// Unless Envelope.State is EnvelopeAbsent, Reference, details and the InstructionID of a return are empty.
+	Envelope Envelope
+	// details is a result of Details.appendEncoding.
+	details []byte
 	// OriginalAmount and original are set in a return. See CopyOriginal.
 	OriginalAmount int64
 	original       []byte
@@ -208,7 +217,7 @@ func (instruction *Instruction) Decode(data []byte) error {
 	}
 	kind, version, isValid := Kind(data[0]), uint8(2), false
 	switch {
-	case kind >= transferTag:
+	case kind >= compactTag:
 		kind, isValid = KindTransfer, instruction.decodeTransfer(data)
 	case isPurposeTag(data[0]):
 		kind, isValid = KindTransfer, instruction.decodeWithPurpose(data)
@@ -251,7 +260,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 	if !isValid {
 		return ErrMalformed
 	}
-	instruction.Kind, instruction.Version = kind, version
+	instruction.Kind = kind
+	instruction.Version = max(instruction.Version, version)
 	return nil
 }
 

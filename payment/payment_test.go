@@ -110,6 +110,10 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 	err := instruction.Decode(data)
 	switch instruction.Kind {
 	case KindTransfer:
+		if tag := data[len(instruction.appendPrefixes(nil))]; tag >= compactTag && tag < transferTag {
+			encoded = reencodeCompact(&instruction, data)
+			break
+		}
 		transfer := instruction.CopyTransfer()
 		transfer.Debtor = cmp.Or(string(instruction.DebtorSpelling), transfer.Debtor)
 		if encoded, err = AppendTransfer(nil, transfer); instruction.Version == 1 {

@@ -129,7 +129,7 @@ func (instruction *Instruction) decodeAnyPurpose(data []byte) bool {
 	case isPurposeTag(data[0]):
 		return instruction.decodeWithPurpose(data)
 	}
-	return data[0] >= transferTag && instruction.decodeTransfer(data)
+	return instruction.decodeTransfer(data)
 }
 
 func (instruction *Instruction) decodeWithPurpose(data []byte) bool {
@@ -149,7 +149,7 @@ func (instruction *Instruction) decodeWithPurpose(data []byte) bool {
 		}
 		instruction.original, data = data[:end], data[end:]
 	}
-	return len(data) > 0 && data[0] >= transferTag && instruction.decodeTransfer(data)
+	return instruction.decodeTransfer(data)
 }
 
 // GetOriginalSequence returns the block of the payment that a return pays back.

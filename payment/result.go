@@ -68,6 +68,13 @@ const (
 	ReasonAmbiguousOriginal
 	// ReasonCancelled means that the member cancelled the payment before it executed.
 	ReasonCancelled
+	// ReasonExpired means that the time of the payment's block is after Transfer.ExpiresAt.
+	ReasonExpired
+	// ReasonWrongEnvelopeKey means that the recipient's key of the envelope is not one of the creditor's owner.
+	ReasonWrongEnvelopeKey
+	// ReasonUnreadableEnvelope comes from a gateway: the member has used the payment ID for a payment with the same public
+	// fields, whose envelope the gateway cannot open.
+	ReasonUnreadableEnvelope
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
@@ -78,7 +85,7 @@ const MaxOpenedAccounts = 100_000
 const (
 	StatusSettled  = "settled"
 	StatusRejected = "rejected"
-	// StatusUnknown is the status of ReasonExpiredDate: the member's statement has the outcome.
+	// StatusUnknown is the status of ReasonExpiredDate and ReasonUnreadableEnvelope: the member's statement has the outcome.
 	StatusUnknown = "unknown"
 )
 
@@ -108,6 +115,9 @@ var reasonNames = [...]string{
 	ReasonUnknownOriginal:        "unknown_original",
 	ReasonAmbiguousOriginal:      "ambiguous_original",
 	ReasonCancelled:              "cancelled",
+	ReasonExpired:                "expired",
+	ReasonWrongEnvelopeKey:       "wrong_envelope_key",
+	ReasonUnreadableEnvelope:     "unreadable_envelope",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.
@@ -123,7 +133,7 @@ func (reason Reason) Status() string {
 	switch reason {
 	case ReasonNone:
 		return StatusSettled
-	case ReasonExpiredDate:
+	case ReasonExpiredDate, ReasonUnreadableEnvelope:
 		return StatusUnknown
 	default:
 		return StatusRejected
@@ -202,7 +212,7 @@ func (result *Result) IsFinalFor(transfer *Fields) bool {
 func (reason Reason) isFinal() bool {
 	switch reason {
 	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate,
-		ReasonReturnExceedsOriginal, ReasonUnknownOriginal, ReasonAmbiguousOriginal:
+		ReasonReturnExceedsOriginal, ReasonUnknownOriginal, ReasonAmbiguousOriginal, ReasonWrongEnvelopeKey, ReasonUnreadableEnvelope:
 		return false
 	default:
 		return true

@@ -55,7 +55,7 @@ func (r *Return) NewVersion2Transfer(original *SettledPayment) Transfer {
 
 // IsVersion2Return reports whether the instruction has the form of NewVersion2Transfer, in which Date is not the caller's.
 func (instruction *Instruction) IsVersion2Return() bool {
-	return instruction.Purpose == PurposeReturn && len(instruction.InstructionID) == 0
+	return instruction.Purpose == PurposeReturn && len(instruction.InstructionID) == 0 && instruction.Envelope.State == EnvelopeAbsent
 }
 
 // GetDigest returns a hash of every field of a valid return. Recorded returns hold it, so it never changes.

@@ -18,6 +18,8 @@ const (
 	hasTransactionID
 	hasDebtorSpelling
 	transferTag
+
+	secondaryFlags = hasUETR | hasEndToEndID | hasInstructionID | hasTransactionID
 )
 
 // Transfer is a payment from one account to another. Every field is part of its content.
@@ -42,6 +44,9 @@ type Transfer struct {
 	// CreditorMember must own Creditor if HasCreditorMember is set.
 	CreditorMember    int
 	HasCreditorMember bool
+	// ExpiresAt and Details belong to PurposePayment, and need CompactVersion.
+	ExpiresAt Deadline
+	Details
 
 	// Purpose is PurposePayment by default. In a defunding, CreditorMember names the owner of Debtor.
 	Purpose Purpose
@@ -99,61 +104,115 @@ func (transfer *Transfer) normalizeAndValidate() error {
 	case member != 0 && !transfer.HasCreditorMember:
 		return &FieldError{Field: "creditor_member", Problem: "is set, but HasCreditorMember is false"}
 	}
-	return referenceRule.validate("reference", transfer.Reference)
+	if err := referenceRule.validate("reference", transfer.Reference); err != nil {
+		return err
+	}
+	return transfer.validateCompactFields()
 }
 
 // AppendTransfer validates transfer and appends its instruction to buffer. It normalizes both
-// accounts and the UETR.
+// accounts and the UETR. It uses the layout of version 2 unless FindCompactField finds a field, and encrypts nothing.
 func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
 	spelling := transfer.Debtor
 	if err := transfer.normalizeAndValidate(); err != nil {
 		return buffer, err
 	}
 	buffer = transfer.appendPurpose(buffer)
-	start := len(buffer)
-	buffer = binary.AppendUvarint(append(buffer, transferTag), uint64(transfer.Amount))
-	buffer = appendIdentifier(buffer, transfer.ID)
-	if transfer.Purpose != PurposeFunding {
-		buffer = appendIdentifier(buffer, transfer.Debtor)
+	// A conversion of each string would allocate for one of over 32 bytes.
+	texts := make([]byte, 0, 8*uuidTextSize)
+	copyText := func(text string) []byte {
+		texts = append(texts, text...)
+		return texts[len(texts)-len(text):]
 	}
-	if transfer.Purpose != PurposeDefunding {
-		buffer = appendIdentifier(buffer, transfer.Creditor)
+	fields := Fields{
+		ID: copyText(transfer.ID), Account: copyText(transfer.Debtor), Creditor: copyText(transfer.Creditor), Amount: transfer.Amount, UETR: copyText(transfer.UETR),
+		EndToEndID: copyText(transfer.EndToEndID), InstructionID: copyText(transfer.InstructionID), TransactionID: copyText(transfer.TransactionID),
+		Date: transfer.Date, CreditorMember: transfer.CreditorMember, HasCreditorMember: transfer.HasCreditorMember,
+		ExpiresAt: transfer.ExpiresAt, Purpose: transfer.Purpose,
 	}
-	if transfer.Date != 0 {
-		buffer[start] |= hasDate
-		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.Date))
+	if spelling != transfer.Debtor && accountIDRule.accepts([]byte(spelling), false) {
+		fields.DebtorSpelling = copyText(spelling)
 	}
-	if transfer.HasCreditorMember {
-		buffer[start] |= hasCreditorMember
-		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(transfer.CreditorMember))
+	if transfer.FindCompactField() == "" {
+		return append(fields.appendVersion2Fields(buffer), transfer.Reference...), nil
 	}
-	for index, id := range transfer.listSecondaryIDs() {
-		switch id {
-		case "":
-			continue
-		case transfer.ID:
+	buffer = append(fields.appendCompactFields(buffer, 0), transfer.Reference...)
+	return transfer.appendEncoding(buffer), nil
+}
+
+// appendVersion2Fields appends a transfer of version 2 without its reference.
+func (fields *Fields) appendVersion2Fields(buffer []byte) []byte {
+	flags := fields.getOptionalFlags()
+	buffer = binary.AppendUvarint(append(buffer, transferTag|flags), uint64(fields.Amount))
+	buffer = appendIdentifier(buffer, fields.ID)
+	if fields.Purpose != PurposeFunding {
+		buffer = appendIdentifier(buffer, fields.Account)
+	}
+	if fields.Purpose != PurposeDefunding {
+		buffer = appendIdentifier(buffer, fields.Creditor)
+	}
+	return fields.appendOptionalFields(buffer, flags)
+}
+
+func (fields *Fields) getOptionalFlags() (flags byte) {
+	for index, isSet := range [...]bool{
+		fields.Date != 0, fields.HasCreditorMember, len(fields.UETR) > 0, len(fields.EndToEndID) > 0,
+		len(fields.InstructionID) > 0, len(fields.TransactionID) > 0, len(fields.DebtorSpelling) > 0,
+	} {
+		if isSet {
+			flags |= hasDate << index
+		}
+	}
+	return flags
+}
+
+// appendOptionalFields appends the fields that flags name. Both layouts encode them in this way.
+func (fields *Fields) appendOptionalFields(buffer []byte, flags byte) []byte {
+	if flags&hasDate != 0 {
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(fields.Date))
+	}
+	if flags&hasCreditorMember != 0 {
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(fields.CreditorMember))
+	}
+	for index, id := range [...][]byte{fields.UETR, fields.EndToEndID, fields.InstructionID, fields.TransactionID} {
+		switch {
+		case flags&(hasUETR<<index) == 0:
+		case bytes.Equal(id, fields.ID):
 			buffer = append(buffer, formSameAsID)
 		default:
 			buffer = appendIdentifier(buffer, id)
 		}
-		buffer[start] |= hasUETR << index
 	}
-	if spelling != transfer.Debtor && accountIDRule.accepts([]byte(spelling), false) {
-		buffer[start] |= hasDebtorSpelling
-		buffer = append(append(buffer, byte(len(spelling))), spelling...)
+	if flags&hasDebtorSpelling != 0 {
+		buffer = append(append(buffer, byte(len(fields.DebtorSpelling))), fields.DebtorSpelling...)
 	}
-	return append(buffer, transfer.Reference...), nil
+	return buffer
 }
 
+// canOmitUUID reports whether Decode may leave ID empty if it is a UUID, in a transfer with the optional fields of flags.
+func (instruction *Instruction) canOmitUUID(flags byte) bool {
+	return instruction.MayOmitID && instruction.Purpose == PurposePayment && flags&secondaryFlags == 0
+}
+
+// decodeTransfer decodes the layout of version 2 or the compact one.
 func (instruction *Instruction) decodeTransfer(data []byte) bool {
+	switch {
+	case len(data) == 0 || data[0] < compactTag:
+		return false
+	case data[0] < transferTag:
+		return instruction.decodeCompactTransfer(data)
+	}
+	return instruction.decodeVersion2Transfer(data)
+}
+
+func (instruction *Instruction) decodeVersion2Transfer(data []byte) bool {
 	flags, buffers := data[0], &instruction.buffers
 	amount, size := cutUvarint(data[1:])
 	if size == 0 {
 		return false
 	}
 	instruction.Amount, data = int64(amount), data[1+size:]
-	const secondaryFlags = hasUETR | hasEndToEndID | hasInstructionID | hasTransactionID
-	if instruction.MayOmitID && instruction.Purpose == PurposePayment && flags&secondaryFlags == 0 && len(data) > uuidSize && data[0] == formUUID {
+	if instruction.canOmitUUID(flags) && len(data) > uuidSize && data[0] == formUUID {
 		size = 1 + uuidSize
 	} else if instruction.ID, size = cutIdentifier(data, &paymentIDRule, &buffers[0]); size == 0 {
 		return false
@@ -185,6 +244,9 @@ func (instruction *Instruction) cutOptionalFields(flags byte, data []byte) (rest
 			return nil, false
 		}
 		instruction.Date, data = Date(binary.LittleEndian.Uint16(data)), data[2:]
+	}
+	if flags&fieldFlags == 0 {
+		return data, true
 	}
 	if instruction.HasCreditorMember = flags&hasCreditorMember != 0; instruction.HasCreditorMember {
 		if len(data) < 2 {
@@ -247,31 +309,9 @@ func (instruction *Instruction) CopyTransfer() Transfer {
 		TransactionID:     string(instruction.TransactionID),
 		CreditorMember:    instruction.CreditorMember,
 		HasCreditorMember: instruction.HasCreditorMember,
+		ExpiresAt:         instruction.ExpiresAt,
+		Details:           instruction.copyDetails(),
 		Purpose:           instruction.Purpose,
 		Original:          instruction.CopyOriginal(),
 	}
-}
-
-// HasSameContent reports whether two encoded transfers are the same payment: all their fields are
-// equal, whatever the spelling of an IBAN or of the ID. If either has the layout of version 1, only the
-// fields of version 1 count. A cancellation has the content of its payment.
-func HasSameContent(first, second []byte) bool {
-	if bytes.Equal(first, second) {
-		return true
-	}
-	var instruction Instruction
-	var transfers [2]Transfer
-	hasVersion1 := false
-	for index, data := range [...][]byte{first, second} {
-		if instruction.Interpret(data) != nil || instruction.Kind != KindTransfer {
-			return false
-		}
-		transfers[index] = instruction.CopyTransfer()
-		transfers[index].ID = CleanPaymentID(transfers[index].ID)
-		hasVersion1 = hasVersion1 || instruction.Version == 1
-	}
-	if hasVersion1 {
-		return getVersion1Content(transfers[0]) == getVersion1Content(transfers[1])
-	}
-	return transfers[0] == transfers[1]
 }

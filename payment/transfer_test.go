@@ -202,20 +202,20 @@ func TestDecodeDoesNotAllocate(t *testing.T) {
 
 func BenchmarkTransfer(b *testing.B) {
 	transfers := generateRealisticTransfers()
-	for index, appendTransfer := range []func([]byte, Transfer) ([]byte, error){AppendVersion1Transfer, AppendTransfer} {
+	for version, appendTransfer := range map[int]func([]byte, Transfer) ([]byte, error){1: AppendVersion1Transfer, 2: AppendTransfer, 5: appendCompactTransfer} {
 		encoded, totalSize := make([][]byte, len(transfers)), 0
 		for index, transfer := range transfers {
 			encoded[index], _ = appendTransfer(nil, transfer)
 			totalSize += len(encoded[index])
 		}
-		b.Run(fmt.Sprintf("version=%d/encode", index+1), func(b *testing.B) {
+		b.Run(fmt.Sprintf("version=%d/encode", version), func(b *testing.B) {
 			var buffer []byte
 			for index := 0; b.Loop(); index++ {
 				buffer, _ = appendTransfer(buffer[:0], transfers[index%len(transfers)])
 			}
 			b.ReportMetric(float64(totalSize)/float64(len(transfers)), "bytes")
 		})
-		b.Run(fmt.Sprintf("version=%d/decode", index+1), func(b *testing.B) {
+		b.Run(fmt.Sprintf("version=%d/decode", version), func(b *testing.B) {
 			var instruction Instruction
 			for index := 0; b.Loop(); index++ {
 				if err := instruction.Decode(encoded[index%len(encoded)]); err != nil {

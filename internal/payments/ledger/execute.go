@@ -34,6 +34,8 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		ledger.executeLiquidity(request, index, &result)
 	case instruction.IsCancellation:
 		result.Reason = payment.ReasonCancelled
+	case instruction.ExpiresAt.HasPassed(request.Time):
+		result.Reason = payment.ReasonExpired
 	default:
 		result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor)
 		if result.Reason == payment.ReasonNone {
@@ -114,6 +116,9 @@ func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debto
 	}
 	if reason := directory.checkNamedMember(transfer, transfer.Creditor, creditor); reason != payment.ReasonNone {
 		return reason
+	}
+	if ledger.state.hasWrongEnvelopeKey(transfer, directory.getOwner(creditor.record)) {
+		return payment.ReasonWrongEnvelopeKey
 	}
 	return table.transferBalance(debtor.account, creditor.account, transfer.Amount)
 }

@@ -39,7 +39,8 @@ const (
 
 	// versionStoredVersion puts state.version in snapshots. The length of an earlier snapshot implies it.
 	versionStoredVersion = 5
-	// versionCancellations adds cancellations, refusal records and payment.KindFindLiquidity.
+	// versionCancellations adds every instruction whose Version is 5: cancellations, refusal records, payment.KindFindLiquidity,
+	// and compact transfers with their deadlines and envelopes.
 	versionCancellations = payment.CancellationVersion
 )
 

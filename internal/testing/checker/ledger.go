@@ -211,7 +211,7 @@ func (l *sequentialLedger) moveFunds(call *ledgerCall, debtor, creditor ledgerAc
 	amount := l.instruction.Amount
 	reason := cmp.Or(
 		l.checkStatus(debtor, payment.AccountDebitsBlocked), l.checkStatus(creditor, payment.AccountCreditsBlocked),
-		l.checkNamedMember(creditor, l.instruction.Creditor),
+		l.checkNamedMember(creditor, l.instruction.Creditor), l.checkEnvelopeKey(call, creditor),
 	)
 	if reason != payment.ReasonNone || amount > l.balances[debtor.index] {
 		return payment.Result{Reason: cmp.Or(reason, payment.ReasonInsufficientFunds)}
@@ -220,6 +220,15 @@ func (l *sequentialLedger) moveFunds(call *ledgerCall, debtor, creditor ledgerAc
 	l.balances[creditor.index] += amount
 	l.addTransfer(call, debtor.owner, creditor.owner)
 	return payment.Result{CreditorMember: creditor.owner}
+}
+
+func (l *sequentialLedger) checkEnvelopeKey(call *ledgerCall, creditor ledgerAccount) payment.Reason {
+	envelope, keys := l.instruction.Envelope, call.committee.ClientKeys
+	isOwnersKey := int(envelope.RecipientKey) < len(keys) && int(keys[envelope.RecipientKey].Member) == creditor.owner
+	if envelope.State == payment.EnvelopeAbsent || isOwnersKey {
+		return payment.ReasonNone
+	}
+	return payment.ReasonWrongEnvelopeKey
 }
 
 func (l *sequentialLedger) openAccount(version protocol.Version, member int, id string) payment.Reason {

@@ -5,6 +5,7 @@ import (
 	"hash"
 	"maps"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
@@ -82,6 +83,8 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 		result = l.applyAndRecordLiquidity(call)
 	case l.instruction.IsCancellation:
 		result.Reason = payment.ReasonCancelled
+	case l.instruction.ExpiresAt != 0 && call.time.ToTime().After(time.UnixMilli(int64(l.instruction.ExpiresAt))):
+		result.Reason = payment.ReasonExpired
 	default:
 		result = l.applyToAccounts(call)
 	}

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+func decodeInstruction(encoded []byte) *payment.Instruction {
+	instruction := new(payment.Instruction)
+	return requireValue(instruction, instruction.Decode(encoded))
+}
+
+// encodeWithEnvelope returns transfer with an envelope of zeros, which the ledger never opens.
+func encodeWithEnvelope(transfer payment.Transfer, recipientKey uint16) []byte {
+	header := decodeInstruction(encodePayment(transfer)).AppendEnvelopeHeader(nil, 0, recipientKey, [payment.EnvelopeSaltSize]byte{})
+	return append(header, make([]byte, 16+payment.EnvelopeTagSize)...)
+}
+
+func TestCompactTransferNeedsVersion5(t *testing.T) {
+	h := newHarness(t, Rules{}).beginVersion2().beginVersion4()
+	s, compact := h.openSession(0, 1).claimFence(), decodeInstruction(plainPayment).AppendCompact(nil)
+	s.requireReason(compact, payment.ReasonMalformed)
+	s.requireReason(decodeInstruction(h.encodeFunding("f", "", 0)).AppendCompact(nil), payment.ReasonMalformed)
+	h.beginVersion5()
+	s.requireReason(compact, payment.ReasonNone)
+	s.requireReason(plainPayment, payment.ReasonNone)
+	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-20)
+}
+
+func TestCompactFundingRepeatsOneOfTheOldLayout(t *testing.T) {
+	h := newHarness(t, Rules{}).beginVersion2().beginVersion5()
+	funding := h.encodeFunding("f", "", 0)
+	h.applyMotion("settlement-agent 0")
+	h.openSession(0, 1).claimFence().requireReason(funding, payment.ReasonNone)
+	settledSequence := h.block.Sequence
+	h.applyMotion("settlement-agent 1")
+	repeat := h.openSession(2, 1).claimFence().requireReason(decodeInstruction(funding).AppendCompact(nil), payment.ReasonDuplicateID)
+	require.Equal(t, repeat.GetFirstOutcome().Sequence, settledSequence)
+}
+
+func TestPaymentExpiresInABlockAfterItsDeadline(t *testing.T) {
+	h := newHarness(t, Rules{}).beginVersion2().beginVersion5()
+	s, deadline := h.openSession(0, 1).claimFence(), payment.NewDeadline(h.block.Time)
+	encoded := encodePayment(payment.Transfer{ExpiresAt: deadline})
+	s.requireReason(encoded, payment.ReasonNone)
+	h.block.Time = h.block.Time.Add(time.Nanosecond)
+	require.Equal(t, new(s.requireReason(encoded, payment.ReasonExpired)).IsRecorded(), true)
+	s.requireReason(encodePayment(payment.Transfer{ExpiresAt: deadline, Creditor: "unknown"}), payment.ReasonExpired)
+	s.requireReason(encodePayment(payment.Transfer{ExpiresAt: deadline, Date: firstDay + 1}), payment.ReasonFutureDate)
+	s.requireReason(encodeCancellation(encoded, 5), payment.ReasonCancelled)
+	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-10)
+}
+
+func TestEnvelopeMustBeForAKeyOfTheCreditorsOwner(t *testing.T) {
+	s := newHarness(t, Rules{}).beginVersion2().beginVersion5().openSession(0, 1).claimFence()
+	for _, key := range []uint16{0, 4, 1000} {
+		result := s.requireReason(encodeWithEnvelope(payment.Transfer{}, key), payment.ReasonWrongEnvelopeKey)
+		require.Equal(t, result.IsRecorded(), false)
+	}
+	require.Equal(t, s.execute(payment.AppendReadPartition(nil, 0)).PaymentCount, 0)
+	s.requireReason(encodeWithEnvelope(payment.Transfer{Creditor: "unknown"}, 0), payment.ReasonUnknownAccount)
+	s.requireReason(encodeWithEnvelope(payment.Transfer{}, 3), payment.ReasonNone)
+	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-10)
+}

@@ -1,0 +1,136 @@
+package payment
+
+import "encoding/binary"
+
+// CompactVersion is the first protocol version that has the compact layout of a transfer. Only that layout holds a
+// Deadline, Details or an envelope.
+const CompactVersion = 5
+
+// The first byte of a compact transfer is compactTag plus these flags.
+const (
+	compactHasDate = 1 << iota
+	// compactHasUUID means that the ID is the 16 bytes of a UUID, without a form.
+	compactHasUUID
+	// compactHasEnvelope means that the transfer ends with an envelope in place of its reference and details.
+	compactHasEnvelope
+	compactHasDeadline
+	// compactHasFieldFlags means that the second byte has at least one of fieldFlags.
+	compactHasFieldFlags
+
+	compactTag = 0x60
+	fieldFlags = hasCreditorMember | secondaryFlags | hasDebtorSpelling
+)
+
+// AppendCompact appends the decoded transfer or cancellation in the layout of CompactVersion. It must have no envelope.
+func (fields *Fields) AppendCompact(buffer []byte) []byte {
+	buffer = fields.appendCompactFields(fields.appendPrefixes(buffer), 0)
+	return append(append(buffer, fields.Reference...), fields.details...)
+}
+
+// appendPrefixes appends what precedes the first byte of either layout.
+func (fields *Fields) appendPrefixes(buffer []byte) []byte {
+	if fields.IsCancellation {
+		buffer = append(buffer, byte(cancellationTag))
+	}
+	if fields.Purpose != PurposePayment {
+		buffer = append(buffer, purposeTag+byte(fields.Purpose))
+	}
+	return append(buffer, fields.original...)
+}
+
+// appendCompactFields appends a compact transfer through its deadline. envelopeFlag is compactHasEnvelope or 0.
+func (fields *Fields) appendCompactFields(buffer []byte, envelopeFlag byte) []byte {
+	start, flags := len(buffer), fields.getOptionalFlags()
+	if envelopeFlag != 0 && fields.Purpose == PurposeReturn {
+		flags &^= hasInstructionID // It is in the plaintext.
+	}
+	buffer = append(buffer, compactTag|envelopeFlag|flags&compactHasDate)
+	if flags&fieldFlags != 0 {
+		buffer[start] |= compactHasFieldFlags
+		buffer = append(buffer, flags&fieldFlags)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(fields.Amount))
+	if isUUID(fields.ID) {
+		buffer[start] |= compactHasUUID
+		buffer = appendUUID(buffer, fields.ID)
+	} else {
+		buffer = appendIdentifier(buffer, fields.ID)
+	}
+	if fields.Purpose != PurposeFunding {
+		buffer = appendPackedAccount(buffer, fields.Account)
+	}
+	if fields.Purpose != PurposeDefunding {
+		buffer = appendPackedAccount(buffer, fields.Creditor)
+	}
+	buffer = fields.appendOptionalFields(buffer, flags)
+	if fields.ExpiresAt != 0 {
+		buffer[start] |= compactHasDeadline
+		buffer = appendNumber(buffer, uint64(fields.ExpiresAt), deadlineSize)
+	}
+	return buffer
+}
+
+func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool) {
+	instruction.Version = CompactVersion
+	tag := data[0]
+	flags := tag & compactHasDate
+	data = data[1:]
+	if tag&compactHasFieldFlags != 0 {
+		if len(data) == 0 || data[0] == 0 || data[0]&^fieldFlags != 0 {
+			return false
+		}
+		flags |= data[0]
+		data = data[1:]
+	}
+	amount, size := cutUvarint(data)
+	if size == 0 {
+		return false
+	}
+	instruction.Amount = int64(amount)
+	data = data[size:]
+	if size = instruction.cutCompactID(data, tag, flags); size == 0 {
+		return false
+	}
+	data = data[size:]
+	if instruction.Purpose != PurposeFunding {
+		if instruction.Account, size = cutPackedAccount(data, &instruction.buffers[1]); size == 0 {
+			return false
+		}
+		data = data[size:]
+	}
+	if instruction.Purpose != PurposeDefunding {
+		if instruction.Creditor, size = cutPackedAccount(data, &instruction.buffers[2]); size == 0 {
+			return false
+		}
+		data = data[size:]
+	}
+	if data, isValid = instruction.cutOptionalFields(flags, data); !isValid {
+		return false
+	}
+	if tag&compactHasDeadline != 0 {
+		if data, isValid = instruction.cutDeadline(data); !isValid {
+			return false
+		}
+	}
+	if tag&compactHasEnvelope != 0 {
+		return instruction.decodeEnvelope(data)
+	}
+	return instruction.decodeDetails(data)
+}
+
+// cutCompactID sets ID and returns its size in data, or 0 if it is malformed.
+func (instruction *Instruction) cutCompactID(data []byte, tag, flags byte) (size int) {
+	if tag&compactHasUUID == 0 {
+		if len(data) > 0 && data[0] != formUUID {
+			instruction.ID, size = cutIdentifier(data, &paymentIDRule, &instruction.buffers[0])
+		}
+		return size
+	}
+	if len(data) < uuidSize {
+		return 0
+	}
+	if !instruction.canOmitUUID(flags) {
+		instruction.ID = unpackUUID(&instruction.buffers[0], (*[uuidSize]byte)(data))
+	}
+	return uuidSize
+}

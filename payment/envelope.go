@@ -1,0 +1,133 @@
+package payment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+)
+
+// An envelope is the sender's and the recipient's key number (varints), a salt, the ciphertext and a tag. Its plaintext is
+// the reference, the details or a return's digest, and zeros. docs/privacy.md specifies the encryption.
+const (
+	// EnvelopeSaltSize is in bytes.
+	EnvelopeSaltSize = 6
+	// EnvelopeTagSize is in bytes.
+	EnvelopeTagSize = 20
+
+	// A plaintext is padded to a multiple of referencePadding if it has only a reference, and otherwise of detailsPadding.
+	referencePadding = 16
+	detailsPadding   = 64
+	maxPlaintextSize = 2048
+	// returnDigestNumber precedes the InstructionID of a return, which is a hash of its reference among other fields.
+	returnDigestNumber = 0x0a
+)
+
+// EnvelopeState says why the reference and the details of a transfer are absent.
+type EnvelopeState uint8
+
+// The states of an envelope.
+const (
+	// EnvelopeAbsent means that the transfer has no envelope, or that it has been opened.
+	EnvelopeAbsent EnvelopeState = iota
+	// EnvelopeSealed means that the reader has neither of the envelope's keys.
+	EnvelopeSealed
+	// EnvelopeUnreadable means that the reader has a key, and that the payer did not seal a valid plaintext with it.
+	EnvelopeUnreadable
+)
+
+// String returns the name used in files and JSON, which is empty for EnvelopeAbsent.
+func (state EnvelopeState) String() string { return [...]string{"", "sealed", "unreadable"}[state] }
+
+// Envelope is the encrypted part of a decoded transfer.
+type Envelope struct {
+	State EnvelopeState
+	// SenderKey and RecipientKey are the numbers of two client keys.
+	SenderKey, RecipientKey uint16
+	// SealedSize is the size of the ciphertext and the tag, with which the instruction ends.
+	SealedSize uint16
+}
+
+// Opener opens envelopes with the keys of one reader.
+type Opener interface {
+	// OpenEnvelope calls SetPlaintext if instruction, which was decoded from data, has an envelope and the reader has one
+	// of its keys. An error means that a later call may still open the envelope.
+	OpenEnvelope(data []byte, instruction *Instruction) error
+}
+
+// NoKeys is the Opener of a reader that needs only the public fields.
+type NoKeys struct{}
+
+// OpenEnvelope implements Opener.
+func (NoKeys) OpenEnvelope([]byte, *Instruction) error { return nil }
+
+// NeedsEnvelope reports whether the decoded transfer has a field that only its two members may read. A funding or
+// defunding has none, because the ledger compares its content.
+func (fields *Fields) NeedsEnvelope() bool {
+	hasText := len(fields.Reference) > 0 || len(fields.details) > 0
+	return hasText && !fields.Purpose.IsLiquidity() || fields.hasReturnDigest()
+}
+
+func (fields *Fields) hasReturnDigest() bool {
+	return fields.Purpose == PurposeReturn && len(fields.InstructionID) > 0
+}
+
+// AppendEnvelopeHeader is AppendCompact for a transfer that satisfies NeedsEnvelope. The caller appends the ciphertext of
+// AppendPlaintext, and the tag.
+func (fields *Fields) AppendEnvelopeHeader(buffer []byte, senderKey, recipientKey uint16, salt [EnvelopeSaltSize]byte) []byte {
+	buffer = fields.appendCompactFields(fields.appendPrefixes(buffer), compactHasEnvelope)
+	buffer = binary.AppendUvarint(buffer, uint64(senderKey))
+	buffer = binary.AppendUvarint(buffer, uint64(recipientKey))
+	return append(buffer, salt[:]...)
+}
+
+// GetMaxEnvelopeOverhead bounds the bytes by which the compact layout, with or without an envelope, exceeds the decoded one.
+func (fields *Fields) GetMaxEnvelopeOverhead() int {
+	const maxFlagAndFormSize = 4
+	const fixedSize = maxFlagAndFormSize + 2*binary.MaxVarintLen16 + EnvelopeSaltSize + EnvelopeTagSize
+	if len(fields.details) == 0 && !fields.hasReturnDigest() {
+		return fixedSize + referencePadding
+	}
+	return fixedSize + detailsPadding + len(fields.InstructionID)
+}
+
+// AppendPlaintext appends the padded fields that AppendEnvelopeHeader omits.
+func (fields *Fields) AppendPlaintext(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(append(buffer, fields.Reference...), fields.details...)
+	if fields.hasReturnDigest() {
+		buffer = append(append(buffer, returnDigestNumber), fields.InstructionID...)
+	}
+	size, padding := len(buffer)-start, referencePadding
+	if size > len(fields.Reference) {
+		padding = detailsPadding
+	}
+	return append(buffer, make([]byte, -size&(padding-1))...)
+}
+
+// SetPlaintext replaces the envelope with the fields in plaintext, into which they then point. If plaintext is empty or
+// invalid, it only sets EnvelopeUnreadable.
+func (fields *Fields) SetPlaintext(plaintext []byte) {
+	text, digest, hasDigest := bytes.Cut(bytes.TrimRight(plaintext, "\x00"), []byte{returnDigestNumber})
+	isDigestValid := !hasDigest || fields.Purpose == PurposeReturn && paymentIDRule.accepts(digest, false)
+	if len(plaintext) == 0 || !isDigestValid || !fields.decodeDetails(text) {
+		fields.Reference = nil
+		fields.details = nil
+		fields.Envelope.State = EnvelopeUnreadable
+		return
+	}
+	if hasDigest {
+		fields.InstructionID = digest
+	}
+	fields.Envelope = Envelope{}
+}
+
+func (fields *Fields) decodeEnvelope(data []byte) (isValid bool) {
+	senderKey, senderSize := cutUvarint(data)
+	recipientKey, recipientSize := cutUvarint(data[senderSize:])
+	sealedSize := len(data) - senderSize - recipientSize - EnvelopeSaltSize
+	fields.Envelope = Envelope{State: EnvelopeSealed, SenderKey: uint16(senderKey), RecipientKey: uint16(recipientKey), SealedSize: uint16(sealedSize)}
+	plaintextSize := sealedSize - EnvelopeTagSize
+	hasValidKeys := senderSize != 0 && recipientSize != 0 && senderKey|recipientKey <= math.MaxUint16
+	hasValidSize := plaintextSize > 0 && plaintextSize <= maxPlaintextSize && plaintextSize%referencePadding == 0
+	return hasValidKeys && hasValidSize && !fields.Purpose.IsLiquidity() && !fields.hasReturnDigest()
+}
