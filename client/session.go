@@ -83,6 +83,8 @@ type Session struct {
 	unflushed   []*connection
 	timer       *time.Timer
 	timerAt     time.Duration
+	// nextPartialAt is the end of GetSendDelay.
+	nextPartialAt time.Duration
 }
 
 // OpenSession registers a session with the cluster. The caller must close it.

@@ -8,7 +8,7 @@ A time taken after 2157 has no monotonic reading. After the correction, the disp
 next partly filled request waited that long for the request interval.
 
 The dispatcher now uses the absolute distance from `lastSendTime`, so its delay never exceeds the interval. There is no cost.
-`TestPartialRequestWaitsAtMostTheRequestInterval` fails without the fix. On real processes, the original case answered 504 without the fix
+`TestSendDelayEndsAfterAClockPast2157IsCorrected` fails without the fix. On real processes, the original case answered 504 without the fix
 and 200 with it, in one run each.
 
 A monotonic start time for the client did not fix the case, and was dropped. The start time of the fence table was a wrong guess too, but it

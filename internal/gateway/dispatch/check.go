@@ -22,8 +22,11 @@ func (t *Term) checkGroup(added *group, operations []*operation) {
 		candidate.applyHistory(&histories[index], current)
 	}
 	stale := t.checkOperations(added, histories)
-	// The last row precedes no other, so its refusal cannot reorder the batch.
-	if stale == nil && added.attempt.NeedsPin && slices.ContainsFunc(operations[:len(operations)-1], added.mayRecordRefusal) {
+	// The last row precedes no other, so its refusal cannot reorder the batch, unless further groups follow.
+	if !added.isOrdered {
+		operations = operations[:len(operations)-1]
+	}
+	if stale == nil && added.attempt.NeedsPin && slices.ContainsFunc(operations, added.mayRecordRefusal) {
 		stale = t.newStaleError(&added.attempt, missingPinCause)
 	}
 	marks := t.listMarks(added, histories)

@@ -3,26 +3,24 @@ package dispatch
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"mirova.example/viewsync/client"
-	"mirova.example/viewsync/internal/gateway/outgoingindex"
-	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
 const (
-	// maxRequestsInFlight keeps a member's file within a few blocks' worth of its origin's lane.
-	maxRequestsInFlight = 32
+	// maxOperationsInFlight allows 640,000 payments a second at a latency of 100 ms.
+	maxOperationsInFlight = 64_000
+	maxRequestsInFlight   = 256
+	// maxStalledRequests replaces maxRequestsInFlight while the cluster does not reply. An instruction that is still
+	// queued can be withdrawn with its request, so retries add nothing.
+	maxStalledRequests = 32
 	// SessionQueueSize exceeds the weight of maxRequestsInFlight requests.
 	SessionQueueSize = 4 * maxRequestsInFlight * protocol.MaxRequestSize
-	// The interval between partly filled requests is the latency divided by requestsPerLatency, within these bounds.
-	requestsPerLatency = 6
-	minRequestInterval = 2 * time.Millisecond
-	maxRequestInterval = 25 * time.Millisecond
 )
 
 // ErrSuperseded is the result of Run after another gateway's claim.
@@ -33,101 +31,137 @@ type sentRequest struct {
 	operations []*operation
 	// instructions holds what was signed for each of operations.
 	instructions [][]byte
-	sendTime     time.Time
 }
 
-// dispatcher moves the operations of one term from its queue through its session into the outbox.
+// dispatcher moves the operations of one term from its queue through its session to the completer.
 type dispatcher struct {
 	*Term
-	session *client.Session
 	// changes signals that the paying session or the cutoff may have changed.
 	changes <-chan struct{}
-	// inFlight is in order of request number, and so of execution.
-	inFlight     []sentRequest
-	lastSendTime time.Time
+	// A request is in flight from its entry into sent until it is taken from completed. Neither channel is ever full.
+	sent      chan<- *sentRequest
+	completed <-chan *sentRequest
+	// requestCount and operationCount describe what is in flight.
+	requestCount, operationCount int
 }
 
 // Run signs the term's operations with session, which has made the claim. A signal on changes causes an ordered read of the
 // paying session and the calendar. Run returns the reason why the term cannot continue.
 func (t *Term) Run(session *client.Session, changes <-chan struct{}) error {
-	return (&dispatcher{Term: t, session: session, changes: changes}).run()
+	t.session.Store(session)
+	sent := make(chan *sentRequest, maxRequestsInFlight)
+	completed := make(chan *sentRequest, maxRequestsInFlight)
+	stages, ctx := errgroup.WithContext(t.lifetime)
+	stages.Go(func() error { return (&completer{Term: t, sent: sent, completed: completed}).run(ctx) })
+	stages.Go(func() error {
+		return (&dispatcher{Term: t, changes: changes, sent: sent, completed: completed}).run(ctx)
+	})
+	return stages.Wait()
 }
 
-func (d *dispatcher) run() error {
-	for d.lifetime.Err() == nil {
-		if err := d.completeRequests(); err != nil {
-			return err
+// GetNextSendTime returns the earliest time at which the term signs a partly filled request.
+func (t *Term) GetNextSendTime() time.Time {
+	session := t.session.Load()
+	if session == nil {
+		return time.Time{}
+	}
+	return time.Now().Add(session.GetSendDelay())
+}
+
+func (d *dispatcher) run(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	isDue := false
+	for ctx.Err() == nil {
+		var delay time.Duration
+		if !isDue {
+			delay = d.session.Load().GetSendDelay()
 		}
-		delay, err := d.sendRequests()
+		hasPartial, err := d.sendRequests(delay <= 0)
 		if err != nil {
 			return err
 		}
-		var oldestDone <-chan struct{}
-		if len(d.inFlight) > 0 {
-			oldestDone = d.inFlight[0].call.Done()
-			d.replyWait.Start()
-		}
 		available := d.queue.available
-		var timer <-chan time.Time
-		if delay > 0 {
-			available = nil
-			timer = time.After(delay)
+		if hasPartial {
+			available = d.queue.filled
+			timer.Reset(delay)
+		} else {
+			timer.Stop()
 		}
+		isDue = false
 		select {
-		case <-oldestDone:
+		case request := <-d.completed:
+			d.retireRequest(request)
 		case <-available:
-		case <-timer:
+		case <-timer.C:
+			isDue = true
 		case <-d.changes:
 			d.queue.prependGroup([]Row{newConfirmation()})
-		case <-d.lifetime.Done():
+		case <-ctx.Done():
 		}
 	}
-	return context.Cause(d.lifetime)
+	return context.Cause(ctx)
 }
 
-// getRequestInterval lets single payments share a signature, which every verifying replica must check. The
-// origin seals only a few batches per latency, so more requests would wait there instead. Under load the age
-// of the oldest request is the latency.
-func (d *dispatcher) getRequestInterval() time.Duration {
-	if len(d.inFlight) == 0 {
-		return minRequestInterval
-	}
-	return min(max(time.Since(d.inFlight[0].sendTime)/requestsPerLatency, minRequestInterval), maxRequestInterval)
-}
-
-// sendRequests sends what the queue holds, and returns how long the rest must wait for the request interval.
+// sendRequests sends what the queue holds. Unless allowsPartial is set, it leaves what does not fill a request.
 // It passes all requests to the session at once, so that they are pipelined however slowly this goroutine runs.
-func (d *dispatcher) sendRequests() (delay time.Duration, err error) {
+func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err error) {
+	for len(d.completed) > 0 {
+		d.retireRequest(<-d.completed)
+	}
 	var groups [][]*operation
 	var requests [][][]byte
-	// A lastSendTime after 2157 has no monotonic reading, so it is in the future once the clock is corrected.
-	remaining := d.getRequestInterval() - time.Since(d.lastSendTime).Abs()
-	for len(d.inFlight)+len(requests) < maxRequestsInFlight {
-		operations, hasPartial := d.queue.takeRequest(remaining <= 0)
-		if hasPartial {
-			delay = remaining
-		}
+	for d.hasWindow() {
+		var operations []*operation
+		operations, hasPartial = d.queue.takeRequest(allowsPartial)
 		if len(operations) == 0 {
 			break
 		}
 		operations, err = d.selectSignable(operations)
 		if err != nil {
-			return 0, err
+			return false, err
 		}
 		if len(operations) > 0 {
 			groups = append(groups, operations)
 			requests = append(requests, d.listInstructions(operations))
+			d.requestCount++
+			d.operationCount += len(operations)
 		}
 	}
 	if len(requests) == 0 {
-		return delay, nil
+		return hasPartial, nil
 	}
-	d.lastSendTime = time.Now()
-	calls, err := d.session.TrySendAll(requests)
+	calls, err := d.session.Load().TrySendAll(requests)
 	for index, call := range calls {
-		d.inFlight = append(d.inFlight, sentRequest{call, groups[index], requests[index], d.lastSendTime})
+		d.sent <- &sentRequest{call, groups[index], requests[index]}
 	}
-	return delay, err
+	return hasPartial, err
+}
+
+// hasWindow reports whether another request may be in flight.
+func (d *dispatcher) hasWindow() bool {
+	if d.requestCount >= maxStalledRequests && d.replyWait.HasExceeded(StallThreshold) {
+		return false
+	}
+	return d.requestCount < maxRequestsInFlight && d.operationCount < maxOperationsInFlight
+}
+
+// retireRequest lets the operations proceed that depend on those of request, whose records are in the outbox.
+func (d *dispatcher) retireRequest(request *sentRequest) {
+	d.requestCount--
+	d.operationCount -= len(request.operations)
+	for _, executed := range request.operations {
+		if !executed.mayExecute() {
+			continue
+		}
+		for _, reserved := range executed.listReservations() {
+			reserved.inFlight = nil
+		}
+		if executed.returnTerms != nil {
+			completeReturn(executed)
+		}
+	}
+	d.queue.unblockGroups()
 }
 
 // listInstructions puts the record of a refused row in its position, so that no later row executes without it.
@@ -156,7 +190,7 @@ func (d *dispatcher) selectSignable(operations []*operation) ([]*operation, erro
 	for _, current := range operations {
 		owner := current.group
 		switch {
-		case deferred[owner] != nil, len(blocked) > 0 && owner.sharesSubject:
+		case deferred[owner] != nil, len(blocked) > 0 && (owner.sharesSubject || owner.isOrdered):
 			deferred[owner] = append(deferred[owner], current)
 			continue
 		case !current.needsSignature():
@@ -171,8 +205,10 @@ func (d *dispatcher) selectSignable(operations []*operation) ([]*operation, erro
 			blocked = append(blocked, owner)
 		}
 	}
-	d.queue.restoreOperations(deferred, blocked)
-	d.queue.resolveOperations(known)
+	if len(signable) < len(operations) {
+		d.queue.restoreOperations(deferred, blocked)
+		d.queue.resolveOperations(known)
+	}
 	return signable, nil
 }
 
@@ -204,7 +240,7 @@ func (d *dispatcher) recheckContended(operations []*operation) error {
 // admitOperation returns false if an operation in flight decides whether candidate executes. Otherwise it either marks
 // candidate as in flight or refuses it.
 func admitOperation(candidate *operation) (isAdmitted bool) {
-	for _, reserved := range candidate.reservations {
+	for _, reserved := range candidate.listReservations() {
 		earlier := reserved.inFlight
 		if earlier == nil {
 			continue
@@ -224,82 +260,9 @@ func admitOperation(candidate *operation) (isAdmitted bool) {
 		}
 	}
 	if candidate.mayExecute() {
-		for _, reserved := range candidate.reservations {
+		for _, reserved := range candidate.listReservations() {
 			reserved.inFlight = candidate
 		}
 	}
 	return true
-}
-
-// completeRequests records and resolves the oldest requests that have replies.
-func (d *dispatcher) completeRequests() error {
-	for len(d.inFlight) > 0 && wait.IsClosed(d.inFlight[0].call.Done()) {
-		request := d.inFlight[0]
-		d.inFlight = slices.Delete(d.inFlight, 0, 1)
-		d.replyWait.Stop()
-		d.outboxWait.Start()
-		err := d.completeRequest(request)
-		d.outboxWait.Stop()
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *dispatcher) completeRequest(request sentRequest) error {
-	reply, err := request.call.GetResult()
-	if err != nil {
-		return err
-	}
-	var records []*outgoingindex.Record
-	for offset, current := range request.operations {
-		current.record = &outgoingindex.Record{
-			Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + offset), Time: reply.Time.UnixNano(),
-			Instruction: request.instructions[offset], Result: reply.Results[offset],
-		}
-		result, err := d.applyResult(current)
-		if err != nil {
-			return err
-		}
-		if current.kind.IsRecordable() && result.IsRecorded() {
-			records = append(records, current.record)
-		}
-	}
-	d.latestSequence.Store(reply.Sequence)
-	d.queue.unblockGroups()
-	err = reconcile.CommitRecords(d.config.Outbox, records)
-	if err != nil {
-		// The outcomes are still true. Their reservations stay, so that no lookup of this term reports them absent.
-		d.queue.signalOperations(request.operations)
-		return err
-	}
-	d.queue.resolveOperations(request.operations)
-	return nil
-}
-
-// applyResult returns ErrSuperseded unless the record of executed has the result of the paying session.
-func (d *dispatcher) applyResult(executed *operation) (payment.Result, error) {
-	result, err := payment.DecodeResult(executed.record.Result)
-	isConfirmation := executed.kind == payment.KindReadPayer
-	switch {
-	case err != nil:
-		return result, err
-	case result.Reason == payment.ReasonNotPayingSession, isConfirmation && !result.IsPayingSession:
-		return result, ErrSuperseded
-	case isConfirmation:
-		d.latestSequence.Store(uint64(executed.record.Sequence))
-		d.calendar.Store(newCalendar(d.calendar.Load().floor, &result, executed.record.Sequence))
-		return result, d.config.Outbox.DropPartitionsBefore(result.Cutoff)
-	case !executed.mayExecute():
-		return result, nil
-	}
-	executed.isUnreported.Store(true)
-	for _, reserved := range executed.reservations {
-		reserved.inFlight = nil
-	}
-	if executed.returnTerms != nil {
-		completeReturn(executed, result.Reason)
-	}
-	return result, nil
 }

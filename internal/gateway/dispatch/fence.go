@@ -60,10 +60,15 @@ type Attempt struct {
 	IsCancellation bool
 	// CheckCaller, unless it is nil, runs directly before the rows are queued.
 	CheckCaller func(context.Context) error
+	// OnAccepted, unless it is nil, runs on the submitting goroutine once the rows are queued and cannot be withdrawn. They
+	// execute after all rows that were accepted before the submission.
+	OnAccepted func()
 
 	// isReserved means that ReserveBatch has checked Token.
 	isReserved bool
 }
+
+func (a *Attempt) isBatch() bool { return a.NeedsPin || a.Pin.Sequence != 0 }
 
 // VerifyCaller runs CheckCaller, and wraps its error in ErrCallerRevoked.
 func (a *Attempt) VerifyCaller(ctx context.Context) error {

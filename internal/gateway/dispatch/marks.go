@@ -107,8 +107,7 @@ func (t *Term) MayLackRefusals(pin Pin) bool {
 // listMarks returns the marks of the attempt of added, and one for each of its refusals that an expiry would reverse.
 func (t *Term) listMarks(added *group, histories []rowHistory) RowMarks {
 	attempt := &added.attempt
-	isBatch := attempt.NeedsPin || attempt.Pin.Sequence != 0
-	if !isBatch || !t.mayHaveEarlierGateways() {
+	if !attempt.isBatch() || !t.mayHaveEarlierGateways() {
 		return attempt.Pin.Marks
 	}
 	packed := []byte(attempt.Pin.Marks)

@@ -25,40 +25,54 @@ const (
 type operation struct {
 	*Row
 	// group is that of the request which added the operation.
-	group        *group
-	reservations []*reservation
+	group *group
+	// reservations has an element for each subject. The first is ownReservation, unless the subject was held.
+	reservations   [maxSubjects]*reservation
+	ownReservation reservation
 	// isContended means that an earlier operation held one of the subjects when this one was added.
 	isContended bool
-	// The mutex of the queue guards role, isDisplaced and isResolved.
+	// The mutex of the queue guards role, isDisplaced, isResolved, isFinished and finished.
 	role                    role
 	isDisplaced, isResolved bool
+	// isFinished means that the outcome is final. finished, unless it is nil, is closed then.
+	isFinished bool
+	finished   chan struct{}
 	// original is held from the addition of a return until it is resolved.
 	original *returnedPayment
 
-	// The fields below belong to checkGroup, then to the dispatcher, and are final once done is closed.
+	// The fields below belong to checkGroup, then to the dispatcher and the completer, and are final with isFinished.
 
 	// reason, unless it is ReasonNone, refuses the transfer. Its refusal record is signed instead, unless isPermanent is set.
 	reason      payment.Reason
 	isPermanent bool
 	// isRefusedByPin means that the cause of reason has ended, so that it applies only to this batch.
 	isRefusedByPin bool
+	// checkIndependentGroup sets isKnown if it has found holder, and isWithdrawn if the operation gets no outcome.
+	isKnown, isWithdrawn bool
+	// isSettled means that the result in record has no reason.
+	isSettled bool
+	// isReported means that a request has taken the outcome of the operation's execution.
+	isReported atomic.Bool
 	// holder is the outbox's record of the same transfer, or nil.
 	holder *outgoingindex.Record
 	// earlierRow is the operation of the same group that was in flight with one of the subjects, or nil.
 	earlierRow *operation
-	// record is the ledger's result for what was signed, or nil.
-	record *outgoingindex.Record
-	// isUnreported is set from the operation's execution until one request has taken its outcome.
-	isUnreported atomic.Bool
-	done         chan struct{}
+	// record is the ledger's result for what was signed.
+	record outgoingindex.Record
 }
 
-func newOperation(row *Row, owner *group) *operation {
-	return &operation{Row: row, group: owner, reason: row.refusal, done: make(chan struct{})}
+func (o *operation) listReservations() []*reservation { return o.reservations[:len(o.subjects)] }
+
+// getFinishSignal returns a channel that is closed with isFinished, which must be false. The caller holds the mutex of the queue.
+func (o *operation) getFinishSignal() <-chan struct{} {
+	if o.finished == nil {
+		o.finished = make(chan struct{})
+	}
+	return o.finished
 }
 
 // needsSignature reports whether the operation's instruction, or its refusal record, must be ordered.
-func (o *operation) needsSignature() bool { return o.holder == nil && !o.isPermanent }
+func (o *operation) needsSignature() bool { return o.holder == nil && !o.isPermanent && !o.isWithdrawn }
 
 // mayExecute reports whether the operation's own instruction is to be signed.
 func (o *operation) mayExecute() bool { return o.holder == nil && o.reason == payment.ReasonNone }
@@ -110,17 +124,21 @@ func (o *operation) takeOutcome(requester *group) Outcome {
 		return o.getOutcome(o.holder, false)
 	}
 	if o.reason == payment.ReasonNone {
-		return o.getOutcome(o.record, o.isUnreported.Swap(false))
+		isFirstReport := !o.isReported.Swap(true)
+		if o.isSettled && isFirstReport {
+			return Outcome{State: StateExecuted, Record: &o.record}
+		}
+		return o.getOutcome(&o.record, isFirstReport)
 	}
 	if o.isPermanent {
 		return Outcome{State: StateRefused, Reason: o.reason, isPermanent: true}
 	}
-	if o.earlierRow != nil && o.matchesRecord(o.earlierRow.record) {
-		return o.getOutcome(o.earlierRow.record, false)
+	if o.earlierRow != nil && o.matchesRecord(&o.earlierRow.record) {
+		return o.getOutcome(&o.earlierRow.record, false)
 	}
 	// The ledger refuses a record only for an expired date. That is the date of the row, unless the row's is in the future.
-	if !o.isRecorded() && DecodeTransfer(o.record).Date == o.date {
-		return o.getOutcome(o.record, false)
+	if !o.isRecorded() && DecodeTransfer(&o.record).Date == o.date {
+		return o.getOutcome(&o.record, false)
 	}
 	// A record that another request has ordered may be older than this request.
 	return Outcome{State: StateRefused, Reason: o.reason, isRecorded: o.isRecorded() && o.group == requester}
@@ -128,7 +146,7 @@ func (o *operation) takeOutcome(requester *group) Outcome {
 
 // isRecorded reports whether the ledger has stored what was signed for the resolved operation.
 func (o *operation) isRecorded() bool {
-	result := decodeResult(o.record)
+	result := decodeResult(&o.record)
 	return result.IsRecorded()
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 func TestFullQueueRefusesABatchAtTheCostOfOnePayment(t *testing.T) {
@@ -22,7 +23,7 @@ func TestFullQueueRefusesABatchAtTheCostOfOnePayment(t *testing.T) {
 		t.Errorf("refusing a batch takes %v allocations, expected about the %v of one payment", batch, single)
 	}
 	require.Equal(t, own.queue.getUnresolvedCount(), MaxUnresolved)
-	require.Equal(t, len(own.queue.reservations.bySubject), MaxUnresolved)
+	require.Equal(t, len(own.queue.reservations.bySubject[payment.SubjectPaymentID]), MaxUnresolved)
 	outcomes, err := own.Submit(t.Context(), known, &Attempt{})
 	require.NoError(t, err)
 	require.Equal(t, outcomes[0].State, StateRepeated)

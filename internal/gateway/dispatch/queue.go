@@ -3,6 +3,7 @@ package dispatch
 import (
 	"container/list"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -18,6 +19,8 @@ type group struct {
 	attempt Attempt
 	// operations holds those that the dispatcher has not taken.
 	operations []*operation
+	// unused is the memory of the operations that are yet to be added.
+	unused []operation
 	// hasSubjects means that the group needs checkGroup, and that its operations outlast the request.
 	hasSubjects bool
 	// isChecked means that the group has been accepted or withdrawn. checked, unless it is nil, is closed then.
@@ -27,31 +30,54 @@ type group struct {
 	failure error
 	// sharesSubject means that the group may not overtake an earlier one.
 	sharesSubject bool
+	// isOrdered means that the group may not overtake an earlier one that has been accepted.
+	isOrdered bool
 	// The first operation waits for a signed request while queue.completionCount is below minCompletionCount.
 	minCompletionCount uint64
 	element            *list.Element
+}
+
+func newGroup(attempt *Attempt) *group {
+	created := &group{attempt: *attempt, isOrdered: attempt.OnAccepted != nil}
+	// The group may outlast the request.
+	created.attempt.CheckCaller = nil
+	created.attempt.OnAccepted = nil
+	return created
+}
+
+// allocateOperations prepares g for up to count calls of addOperation.
+func (g *group) allocateOperations(count int) {
+	if len(g.unused) < count {
+		g.unused = make([]operation, count)
+		g.operations = make([]*operation, 0, count)
+	}
 }
 
 // queue holds the unresolved operations of one term. It is safe for concurrent use.
 type queue struct {
 	// available signals that takeRequest may have more to return.
 	available chan struct{}
-	returns   *returnTable
+	// filled is available for a full request.
+	filled  chan struct{}
+	returns *returnTable
 
 	mutex sync.Mutex
 	// groups holds each *group that is unchecked or has operations to send.
 	groups          list.List
 	reservations    reservationTable
 	unresolvedCount int
-	// completionCount counts the signed requests that have a reply.
+	// sendableCount estimates the operations that wait for a request to fill.
+	sendableCount int
+	// completionCount counts the signed requests whose records are in the outbox.
 	completionCount uint64
 }
 
 func newQueue() *queue {
 	return &queue{
 		available:    make(chan struct{}, 1),
+		filled:       make(chan struct{}, 1),
 		returns:      newReturnTable(),
-		reservations: reservationTable{bySubject: map[payment.Subject]*reservation{}, displaced: map[string]*operation{}},
+		reservations: newReservationTable(),
 	}
 }
 
@@ -67,6 +93,7 @@ func (q *queue) tryAddGroup(added *group, rows []Row, newRole role) (operations 
 		return nil, blocker, nil
 	}
 	operations = make([]*operation, len(rows))
+	added.allocateOperations(len(rows))
 	for index := range rows {
 		if newRole != rolePlaceholder {
 			operations[index] = q.reservations.findOperation(&rows[index], added)
@@ -85,7 +112,11 @@ func (q *queue) tryAddGroup(added *group, rows []Row, newRole role) (operations 
 }
 
 func (q *queue) addOperation(owner *group, row *Row, newRole role) *operation {
-	added := newOperation(row, owner)
+	added := &owner.unused[0]
+	owner.unused = owner.unused[1:]
+	added.Row = row
+	added.group = owner
+	added.reason = row.refusal
 	added.role = newRole
 	q.reservations.reserveSubjects(added)
 	if row.returnTerms != nil {
@@ -119,6 +150,10 @@ func (q *queue) markChecked(checked *group, sendable []*operation) {
 		q.groups.Remove(checked.element)
 	}
 	wait.Notify(q.available)
+	q.sendableCount += len(sendable)
+	if q.sendableCount >= protocol.MaxRequestInstructions {
+		wait.Notify(q.filled)
+	}
 }
 
 // acceptGroup resolves the operations of checked that need no signature, and lets the others be sent.
@@ -139,7 +174,6 @@ func (q *queue) acceptGroup(checked *group) {
 	q.releaseOperations(known)
 	q.markChecked(checked, sendable)
 	q.mutex.Unlock()
-	q.signalOperations(known)
 }
 
 // withdrawGroup resolves the operations of an unchecked group without outcomes.
@@ -150,7 +184,6 @@ func (q *queue) withdrawGroup(unchecked *group, failure error) {
 	q.releaseOperations(withdrawn)
 	q.markChecked(unchecked, nil)
 	q.mutex.Unlock()
-	q.signalOperations(withdrawn)
 }
 
 // acceptPlaceholders keeps the operations of checked unresolved, and sends none.
@@ -163,6 +196,7 @@ func (q *queue) acceptPlaceholders(checked *group) {
 // prependGroup puts rows, which have no subjects, before all others.
 func (q *queue) prependGroup(rows []Row) ([]*operation, *group) {
 	added := &group{}
+	added.allocateOperations(len(rows))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for index := range rows {
@@ -192,8 +226,11 @@ func (q *queue) takeRequest(allowsPartial bool) (operations []*operation, hasPar
 	defer q.mutex.Unlock()
 	count, isFull := q.measureRequest()
 	if !isFull && !allowsPartial {
+		q.sendableCount = count
 		return nil, count > 0
 	}
+	q.sendableCount = 0
+	operations = make([]*operation, 0, count)
 	for current := range q.listSendableGroups {
 		takenCount := min(count-len(operations), len(current.operations))
 		operations = append(operations, current.operations[:takenCount]...)
@@ -218,7 +255,7 @@ func (q *queue) restoreOperations(operations map[*group][]*operation, blocked []
 	}
 }
 
-// unblockGroups follows the reply to a signed request.
+// unblockGroups follows the completion of a signed request.
 func (q *queue) unblockGroups() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -228,15 +265,20 @@ func (q *queue) unblockGroups() {
 // listSendableGroups skips a group that waits for the outbox or for a reply, so that it delays no unrelated one. It
 // removes the groups that takeRequest has emptied.
 func (q *queue) listSendableGroups(yield func(*group) bool) {
-	hasSkipped := false
+	hasSkippedUnchecked := false
+	hasSkippedAccepted := false
 	for next := q.groups.Front(); next != nil; {
 		current := next.Value.(*group)
 		next = next.Next()
 		switch {
 		case current.isChecked && len(current.operations) == 0:
 			q.groups.Remove(current.element)
-		case !current.isChecked || q.completionCount < current.minCompletionCount || hasSkipped && current.sharesSubject:
-			hasSkipped = true
+		case !current.isChecked:
+			hasSkippedUnchecked = true
+		case q.completionCount < current.minCompletionCount,
+			current.sharesSubject && (hasSkippedUnchecked || hasSkippedAccepted),
+			current.isOrdered && hasSkippedAccepted:
+			hasSkippedAccepted = true
 		case !yield(current):
 			return
 		}
@@ -265,24 +307,47 @@ func (q *queue) resolveOperations(operations []*operation) {
 	q.mutex.Lock()
 	q.releaseOperations(operations)
 	q.mutex.Unlock()
-	q.signalOperations(operations)
 }
 
 // releaseOperations is the part of resolveOperations that needs the mutex.
 func (q *queue) releaseOperations(operations []*operation) {
 	for _, current := range operations {
 		q.reservations.releaseSubjects(current)
+		q.finishOperation(current)
 	}
 	q.unresolvedCount -= len(operations)
 }
 
-func (q *queue) signalOperations(operations []*operation) {
-	for _, current := range operations {
-		if current.original != nil {
-			q.returns.releasePayment(current.original)
-		}
-		close(current.done)
+// finishOperation publishes the outcome of finished. The caller holds the mutex.
+func (q *queue) finishOperation(finished *operation) {
+	if finished.original != nil {
+		q.returns.releasePayment(finished.original)
 	}
+	finished.isFinished = true
+	if finished.finished != nil {
+		close(finished.finished)
+	}
+}
+
+// finishOperations publishes the outcomes of operations, and keeps their reservations.
+func (q *queue) finishOperations(operations []*operation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, current := range operations {
+		q.finishOperation(current)
+	}
+}
+
+// getUnfinishedSignal returns the signal of the last of operations that is neither nil nor finished, or nil if there is none.
+func (q *queue) getUnfinishedSignal(operations []*operation) <-chan struct{} {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, current := range slices.Backward(operations) {
+		if current != nil && !current.isFinished {
+			return current.getFinishSignal()
+		}
+	}
+	return nil
 }
 
 func (q *queue) listStatuses(subjects []payment.Subject) []subjectStatus {

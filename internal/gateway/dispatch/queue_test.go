@@ -67,7 +67,7 @@ func TestWithdrawnGroupLeavesEarlierOperationsJoinable(t *testing.T) {
 	require.Equal(t, acceptRows(t, q, newNamedRows(t, "a"))[0], accepted[0])
 	require.Equal(t, takePaymentIDs(q), "a")
 	q.resolveOperations(accepted)
-	require.Equal(t, len(q.reservations.bySubject)+len(q.reservations.displaced)+q.getUnresolvedCount(), 0)
+	require.Equal(t, len(q.reservations.bySubject[payment.SubjectPaymentID])+len(q.reservations.displaced)+q.getUnresolvedCount(), 0)
 }
 
 func TestRetryOfRowsThatShareAnIDAddsNoBacklog(t *testing.T) {
@@ -133,4 +133,23 @@ func TestLargestRefusalRecordFitsItsBound(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, len(encoded) <= maxRefusalSize, true)
 	}
+}
+
+func TestOrderedGroupOvertakesOnlyAnUncheckedOne(t *testing.T) {
+	q := newQueue()
+	acceptOrdered := func(paymentIDs string) {
+		_, added := addRows(t, q, newNamedRows(t, paymentIDs))
+		added.isOrdered = true
+		q.acceptGroup(added)
+	}
+	addRows(t, q, newNamedRows(t, "a"))
+	acceptOrdered("b")
+	require.Equal(t, takePaymentIDs(q), "b")
+	blocked := acceptRows(t, q, newNamedRows(t, "c"))[0].group
+	q.restoreOperations(nil, []*group{blocked})
+	acceptOrdered("d")
+	acceptRows(t, q, newNamedRows(t, "e"))
+	require.Equal(t, takePaymentIDs(q), "e")
+	q.unblockGroups()
+	require.Equal(t, takePaymentIDs(q), "cd")
 }

@@ -33,9 +33,22 @@ func (r *reservation) getCheckSignal() <-chan struct{} {
 
 // reservationTable holds the subjects of the unresolved operations. The mutex of the queue guards it.
 type reservationTable struct {
-	bySubject map[payment.Subject]*reservation
+	// bySubject is indexed by the kind and then the text of a subject.
+	bySubject [payment.SubjectAccount + 1]map[string]*reservation
 	// displaced holds, by instruction, the unresolved transfers that are not the latest holder of their ID.
 	displaced map[string]*operation
+}
+
+func newReservationTable() reservationTable {
+	table := reservationTable{displaced: map[string]*operation{}}
+	for kind := range table.bySubject {
+		table.bySubject[kind] = map[string]*reservation{}
+	}
+	return table
+}
+
+func (t *reservationTable) hasSubjectOf(row *Row) bool {
+	return slices.ContainsFunc(row.subjects, func(subject payment.Subject) bool { return t.bySubject[subject.Kind][subject.Text] != nil })
 }
 
 // findBlocker returns a signal that must be closed before rows can be reserved, or nil. An unchecked group may still be
@@ -43,12 +56,12 @@ type reservationTable struct {
 func (t *reservationTable) findBlocker(rows []Row) <-chan struct{} {
 	for index := range rows {
 		for _, subject := range rows[index].subjects {
-			reserved := t.bySubject[subject]
+			reserved := t.bySubject[subject.Kind][subject.Text]
 			if reserved == nil {
 				continue
 			}
 			if reserved.pendingRecord != nil {
-				return reserved.pendingRecord.done
+				return reserved.pendingRecord.getFinishSignal()
 			}
 			if signal := reserved.getCheckSignal(); signal != nil {
 				return signal
@@ -64,7 +77,7 @@ func (t *reservationTable) findOperation(row *Row, added *group) *operation {
 	if row.kind != payment.KindTransfer || row.data == nil {
 		return nil
 	}
-	reserved := t.bySubject[row.subjects[0]]
+	reserved := t.bySubject[payment.SubjectPaymentID][row.subjects[0].Text]
 	if reserved == nil {
 		return nil
 	}
@@ -75,25 +88,28 @@ func (t *reservationTable) findOperation(row *Row, added *group) *operation {
 	if pending == nil || pending.group != added {
 		return pending
 	}
-	if slices.ContainsFunc(pending.reservations, func(reserved *reservation) bool { return reserved.latest != pending }) {
+	if slices.ContainsFunc(pending.listReservations(), func(reserved *reservation) bool { return reserved.latest != pending }) {
 		return nil
 	}
 	return pending
 }
 
 func (t *reservationTable) reserveSubjects(holder *operation) {
-	for _, subject := range holder.subjects {
-		reserved := t.bySubject[subject]
+	for index, subject := range holder.subjects {
+		reserved := t.bySubject[subject.Kind][subject.Text]
 		if reserved == nil {
-			reserved = &reservation{}
-			t.bySubject[subject] = reserved
+			reserved = &holder.ownReservation
+			if index > 0 {
+				reserved = &reservation{}
+			}
+			t.bySubject[subject.Kind][subject.Text] = reserved
 		} else {
 			holder.isContended = true
 			t.displaceOperation(reserved.latest)
 		}
 		reserved.holderCounts[holder.role]++
 		reserved.latest = holder
-		holder.reservations = append(holder.reservations, reserved)
+		holder.reservations[index] = reserved
 	}
 }
 
@@ -106,7 +122,7 @@ func (t *reservationTable) displaceOperation(previous *operation) {
 
 // markRecord changes the role of holder to roleRecord.
 func (t *reservationTable) markRecord(holder *operation) {
-	for _, reserved := range holder.reservations {
+	for _, reserved := range holder.listReservations() {
 		reserved.holderCounts[holder.role]--
 		reserved.holderCounts[roleRecord]++
 		reserved.pendingRecord = holder
@@ -119,13 +135,14 @@ func (t *reservationTable) releaseSubjects(holder *operation) {
 	if holder.isDisplaced && t.displaced[string(holder.data)] == holder {
 		delete(t.displaced, string(holder.data))
 	}
-	for index, reserved := range holder.reservations {
+	for index, reserved := range holder.listReservations() {
 		if reserved.pendingRecord == holder {
 			reserved.pendingRecord = nil
 		}
 		reserved.holderCounts[holder.role]--
 		if reserved.holderCounts == [roleCount]int32{} {
-			delete(t.bySubject, holder.subjects[index])
+			subject := holder.subjects[index]
+			delete(t.bySubject[subject.Kind], subject.Text)
 		}
 	}
 }
@@ -140,7 +157,7 @@ type subjectStatus struct {
 }
 
 func (t *reservationTable) getStatus(subject payment.Subject) subjectStatus {
-	reserved := t.bySubject[subject]
+	reserved := t.bySubject[subject.Kind][subject.Text]
 	if reserved == nil {
 		return subjectStatus{}
 	}

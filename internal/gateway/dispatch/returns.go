@@ -37,9 +37,9 @@ func admitReturn(candidate *operation) (isDecided bool) {
 	return true
 }
 
-func completeReturn(executed *operation, reason payment.Reason) {
+func completeReturn(executed *operation) {
 	executed.original.inFlightAmount -= executed.returnTerms.amount
-	if reason == payment.ReasonNone {
+	if executed.isSettled {
 		executed.original.settledAmount += executed.returnTerms.amount
 	}
 }

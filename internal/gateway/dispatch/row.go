@@ -44,6 +44,9 @@ type Outcome struct {
 	PendingID string
 }
 
+// maxSubjects counts the ID and the UETR.
+const maxSubjects = 2
+
 // Row is one instruction of a request, with the decoded fields that dispatching needs.
 type Row struct {
 	// data is nil in a return whose original has not been resolved.

@@ -11,7 +11,9 @@ import (
 // Submit executes rows in order and returns their outcomes. It may modify rows, and keeps them. After an error, no row
 // has executed unless IsOutcomeUnknown.
 func (t *Term) Submit(ctx context.Context, rows []Row, attempt *Attempt) ([]Outcome, error) {
-	NumberRows(rows)
+	if attempt.isBatch() {
+		NumberRows(rows)
+	}
 	outcomes, err := t.SubmitSegment(ctx, rows, attempt)
 	if err != nil {
 		return nil, err
@@ -135,7 +137,7 @@ func (t *Term) executeRows(ctx context.Context, rows []Row, attempt *Attempt) ([
 	if added.hasSubjects {
 		go t.checkGroup(added, operations)
 	}
-	if err := t.waitForOperations(ctx, added, operations); err != nil {
+	if err := t.waitForGroup(ctx, added, operations, attempt.OnAccepted); err != nil {
 		t.queue.abandonGroup(added)
 		return nil, err
 	}
@@ -148,8 +150,10 @@ func (t *Term) executeRows(ctx context.Context, rows []Row, attempt *Attempt) ([
 
 // addGroup repeats queue.tryAddGroup until nothing blocks it.
 func (t *Term) addGroup(ctx context.Context, rows []Row, attempt *Attempt, newRole role) ([]*operation, *group, error) {
-	added := &group{attempt: *attempt}
-	added.attempt.CheckCaller = nil // The group may outlast the request.
+	added := newGroup(attempt)
+	if added.isOrdered {
+		added.checked = make(chan struct{})
+	}
 	for t.lifetime.Err() == nil {
 		if err := attempt.VerifyCaller(ctx); err != nil {
 			return nil, nil, err
@@ -165,21 +169,40 @@ func (t *Term) addGroup(ctx context.Context, rows []Row, attempt *Attempt, newRo
 	return nil, nil, ErrTermEnded
 }
 
-// waitForOperations returns once operations are resolved, or added has been withdrawn.
-func (t *Term) waitForOperations(ctx context.Context, added *group, operations []*operation) error {
+// waitForGroup returns once operations, those of the request of added, are finished, or added has been withdrawn.
+func (t *Term) waitForGroup(ctx context.Context, added *group, operations []*operation, onAccepted func()) error {
+	var err error
 	firstNew := slices.IndexFunc(operations, func(current *operation) bool { return current.group == added })
-	if firstNew >= 0 {
-		if err := t.waitForSignal(ctx, operations[firstNew].done); err != nil {
+	switch {
+	case onAccepted != nil:
+		err = t.waitForSignal(ctx, added.checked)
+	case firstNew >= 0 && slices.ContainsFunc(operations, func(current *operation) bool { return current.group != added }):
+		// A withdrawal must not wait for the operations of other requests.
+		err = t.waitForOperations(ctx, operations[firstNew:firstNew+1])
+	default:
+		err = t.waitForOperations(ctx, operations)
+	}
+	if err != nil {
+		return err
+	}
+	if added.failure != nil {
+		return added.failure
+	}
+	if onAccepted != nil {
+		onAccepted()
+	}
+	return t.waitForOperations(ctx, operations)
+}
+
+// waitForOperations returns once each of operations is nil or finished.
+func (t *Term) waitForOperations(ctx context.Context, operations []*operation) error {
+	for {
+		signal := t.queue.getUnfinishedSignal(operations)
+		if signal == nil {
+			return nil
+		}
+		if err := t.waitForSignal(ctx, signal); err != nil {
 			return err
 		}
-		if added.failure != nil {
-			return added.failure
-		}
 	}
-	for _, current := range operations {
-		if err := t.waitForSignal(ctx, current.done); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
@@ -52,6 +53,8 @@ type Term struct {
 	startTime time.Time
 	queue     *queue
 	resends   resendTable
+	// session is set by Run.
+	session atomic.Pointer[client.Session]
 	// ready is closed by Start.
 	ready chan struct{}
 	// lifetime ends with the term, and end ends it.
@@ -63,7 +66,7 @@ type Term struct {
 	latestSequence atomic.Uint64
 	// calendar is replaced before the outbox drops a partition.
 	calendar atomic.Pointer[calendar]
-	// replyWait and outboxWait time the dispatcher's waits for the cluster and for the disk.
+	// replyWait and outboxWait time the completer's waits for the cluster and for the disk.
 	replyWait, outboxWait wait.Stopwatch
 }
 
@@ -180,7 +183,7 @@ func (t *Term) orderFirst(ctx context.Context, rows ...Row) ([]*operation, error
 	}
 	operations, added := t.queue.prependGroup(rows)
 	defer t.queue.abandonGroup(added)
-	return operations, t.waitForSignal(ctx, operations[len(operations)-1].done)
+	return operations, t.waitForOperations(ctx, operations)
 }
 
 // Confirm returns once an ordered read has shown that the term still holds the paying session, and has

@@ -81,6 +81,9 @@ type execution struct {
 
 // Execute is dispatch.Term.Submit for a batch with returns.
 func (r *Resolver) Execute(ctx context.Context, term *dispatch.Term, batch *Batch, attempt *dispatch.Attempt) ([]dispatch.Outcome, error) {
+	// No segment is accepted for the whole batch.
+	attempt = new(*attempt)
+	attempt.OnAccepted = nil
 	e := &execution{Resolver: r, term: term, weight: max(batch.BodySize, r.limits.minWeight), pin: attempt.Pin}
 	if !r.limits.requests.TryAcquire(e.weight) {
 		return nil, api.NewOverloadedError(fmt.Errorf("%d requests with returns, or %d bytes of them, are in progress", r.MaxRequests, returnBudget))

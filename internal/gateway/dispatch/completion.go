@@ -1,0 +1,140 @@
+package dispatch
+
+import (
+	"context"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+// maxCommitOperations ends the collection of further replies for one commit, so that the first outcomes do not wait for many.
+const maxCommitOperations = 1000
+
+// completer stores the results of a term's requests in the outbox, and resolves their operations. It runs beside the
+// dispatcher, so that a commit delays no request.
+type completer struct {
+	*Term
+	// sent delivers the requests in order of execution. Each goes to completed once its records are in the outbox.
+	sent      <-chan *sentRequest
+	completed chan<- *sentRequest
+	// next, unless it is nil, has been taken from sent.
+	next *sentRequest
+	// replied and records are buffers.
+	replied []*sentRequest
+	records []*outgoingindex.Record
+}
+
+// run returns the reason why the term cannot continue.
+func (c *completer) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if c.next == nil {
+			select {
+			case c.next = <-c.sent:
+			case <-ctx.Done():
+				continue
+			}
+		}
+		c.replyWait.Start()
+		select {
+		case <-c.next.call.Done():
+		case <-ctx.Done():
+			continue
+		}
+		c.replyWait.Stop()
+		c.outboxWait.Start()
+		err := c.completeRequests(c.takeReplied())
+		c.outboxWait.Stop()
+		if err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// takeReplied returns the oldest requests that have replies.
+func (c *completer) takeReplied() []*sentRequest {
+	clear(c.replied)
+	c.replied = c.replied[:0]
+	operationCount := 0
+	for c.next != nil && operationCount < maxCommitOperations && wait.IsClosed(c.next.call.Done()) {
+		c.replied = append(c.replied, c.next)
+		operationCount += len(c.next.operations)
+		select {
+		case c.next = <-c.sent:
+		default:
+			c.next = nil
+		}
+	}
+	return c.replied
+}
+
+// completeRequests records and resolves requests in one commit, up to the first that has failed.
+func (c *completer) completeRequests(requests []*sentRequest) (failure error) {
+	clear(c.records)
+	c.records = c.records[:0]
+	for index, request := range requests {
+		recordCount := len(c.records)
+		failure = c.applyReply(request)
+		if failure != nil {
+			requests = requests[:index]
+			c.records = c.records[:recordCount]
+			break
+		}
+	}
+	if err := reconcile.CommitRecords(c.config.Outbox, c.records); err != nil {
+		// The outcomes are still true. Their reservations stay, so that no lookup of this term reports them absent.
+		for _, request := range requests {
+			c.queue.finishOperations(request.operations)
+		}
+		return err
+	}
+	for _, request := range requests {
+		c.completed <- request
+		c.queue.resolveOperations(request.operations)
+	}
+	return failure
+}
+
+// applyReply sets the record of each operation of request, and appends those that the outbox needs to c.records.
+func (c *completer) applyReply(request *sentRequest) error {
+	reply, err := request.call.GetResult()
+	if err != nil {
+		return err
+	}
+	blockTime := reply.Time.UnixNano()
+	for offset, current := range request.operations {
+		current.record = outgoingindex.Record{
+			Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + offset), Time: blockTime,
+			Instruction: request.instructions[offset], Result: reply.Results[offset],
+		}
+		if err := c.applyResult(current); err != nil {
+			return err
+		}
+	}
+	c.latestSequence.Store(reply.Sequence)
+	return nil
+}
+
+// applyResult returns ErrSuperseded unless the record of executed has the result of the paying session.
+func (c *completer) applyResult(executed *operation) error {
+	result, err := payment.DecodeResult(executed.record.Result)
+	isConfirmation := executed.kind == payment.KindReadPayer
+	switch {
+	case err != nil:
+		return err
+	case result.Reason == payment.ReasonNotPayingSession, isConfirmation && !result.IsPayingSession:
+		return ErrSuperseded
+	case isConfirmation:
+		c.latestSequence.Store(uint64(executed.record.Sequence))
+		c.calendar.Store(newCalendar(c.calendar.Load().floor, &result, executed.record.Sequence))
+		return c.config.Outbox.DropPartitionsBefore(result.Cutoff)
+	}
+	executed.isSettled = result.Reason == payment.ReasonNone
+	if executed.kind.IsRecordable() && result.IsRecorded() {
+		c.records = append(c.records, &executed.record)
+	}
+	return nil
+}

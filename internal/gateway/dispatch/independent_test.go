@@ -1,0 +1,45 @@
+package dispatch
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestIndependentRowsDoNotWaitForEachOther(t *testing.T) {
+	term := startTerm(t, newNamedRows(t, "kd"))
+	acceptRows(t, term.queue, newNamedRows(t, "p"))
+	rows := append(newNamedRows(t, "abpa"), newPaymentRow(t, "d", 2), newPaymentRow(t, "k", 1))
+	var reports []string
+	term.SubmitEach(t.Context(), rows, &Attempt{}, func(index int, outcome *Outcome, err error) {
+		report := rows[index].subjects[0].Text
+		switch {
+		case errors.Is(err, ErrSubmitAlone):
+			report += " alone"
+		case err != nil:
+			require.Equal(t, IsOutcomeUnknown(err) && errors.Is(err, ErrTermEnded), true)
+			report += " unknown"
+		case outcome.State == StateExecuted:
+			report += " executed"
+		case outcome.State == StateRepeated:
+			report += " repeated"
+			sent, _ := term.queue.takeRequest(true)
+			require.Equal(t, len(sent), 3)
+			sent[1].isSettled = true
+			term.queue.resolveOperations(sent[:2])
+			term.End(nil)
+		}
+		reports = append(reports, report)
+	})
+	require.Equal(t, strings.Join(reports, ", "), "p alone, a alone, d alone, k repeated, a executed, b unknown")
+}
+
+func TestStaleIndependentRowIsNotQueued(t *testing.T) {
+	term := startTerm(t, nil)
+	var reported error
+	term.SubmitEach(t.Context(), newNamedRows(t, "a"), &Attempt{Token: ForeignToken}, func(_ int, _ *Outcome, err error) { reported = err })
+	require.ErrorIs(t, reported, ErrSubmitAlone)
+	require.Equal(t, term.GetUnresolvedCount(), 0)
+}
