@@ -208,6 +208,11 @@ func (s *Source) ScanEntries(ctx context.Context, first, last protocol.Sequence,
 	return s.scanBookings(ctx, first, last, func(entries []query.Entry, _ protocol.Sequence) error { return consume(entries) })
 }
 
+// ScanIncomingEntries is ScanEntries for the transfers that credit the member. It decodes no instruction.
+func (s *Source) ScanIncomingEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
+	return s.NewPaymentReader(true).scanPages(ctx, first, last, func(selected page) error { return consume(selected.entries) })
+}
+
 // scanBookings is ScanEntries with the block after those of each call.
 func (s *Source) scanBookings(ctx context.Context, first, last protocol.Sequence, consume func(entries []query.Entry, next protocol.Sequence) error) error {
 	return pipeline.Run(ctx, pageQueueLength, func(ctx context.Context, emit func(page) error) error {

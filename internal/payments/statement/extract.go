@@ -15,42 +15,90 @@ type extract struct {
 	entries [partitionCount][]byte
 }
 
+// extractor selects the payments of one member from blocks.
+type extractor struct {
+	member protocol.MemberID
+	// buffers back the entries of the extracts.
+	buffers [partitionCount][]byte
+	// entry and instruction are scratch space.
+	entry       query.Entry
+	instruction payment.Instruction
+}
+
 // extractBlocks returns the extract of each of blocks for member. After an error it returns a prefix of them.
 func extractBlocks(member protocol.MemberID, blocks []protocol.ExecutedBlock) ([]extract, error) {
-	extracts, instruction := make([]extract, len(blocks)), new(payment.Instruction)
+	return (&extractor{member: member}).readBlocks(blocks)
+}
+
+// readBlocks is extractBlocks. Its result is valid until the next call.
+func (x *extractor) readBlocks(blocks []protocol.ExecutedBlock) ([]extract, error) {
+	for number, buffer := range x.buffers {
+		x.buffers[number] = resetBuffer(buffer)
+	}
+	extracts := make([]extract, len(blocks))
 	for index := range blocks {
-		if err := extracts[index].readBlock(member, &blocks[index], instruction); err != nil {
+		block, before := &blocks[index], x.buffers
+		if err := x.appendEntries(block); err != nil {
 			return extracts[:index], err
+		}
+		extracts[index] = extract{sequence: block.Block.Sequence, chainBefore: block.Results.PreviousChain, chainAfter: block.Results.Chain(block.Block.Hash)}
+		for number, buffer := range x.buffers {
+			extracts[index].entries[number] = buffer[len(before[number]):]
 		}
 	}
 	return extracts, nil
 }
 
-// readBlock uses instruction as scratch space.
-func (e *extract) readBlock(member protocol.MemberID, block *protocol.ExecutedBlock, instruction *payment.Instruction) error {
-	header := block.Block
-	e.sequence, e.chainBefore, e.chainAfter = header.Sequence, block.Results.PreviousChain, block.Results.Chain(header.Hash)
+// resetBuffer empties buffer for reuse, and frees it if a backlog has enlarged it.
+func resetBuffer(buffer []byte) []byte {
+	const maxKeptSize = 8 << 20
+	if cap(buffer) > maxKeptSize {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// appendEntries appends the member's entries of block to x.buffers.
+func (x *extractor) appendEntries(block *protocol.ExecutedBlock) error {
 	requests, err := protocol.DecodeResults(&block.FullBlock, block.Results)
-	entry := &query.Entry{Sequence: header.Sequence, Time: header.Time}
+	entry := &x.entry
+	*entry = query.Entry{Sequence: block.Block.Sequence, Time: block.Block.Time}
 	for index := range requests {
 		entry.Member = requests[index].Member
+		// Only a block of protocol version 1, whose results PeekCreditorMember cannot read, has no time.
+		isForeign := entry.Member != x.member && entry.Time != 0
 		for executed := range requests[index].ListInstructions() {
-			// Only a block of protocol version 1, whose results PeekCreditorMember cannot read, has no time.
-			if creditor, isSettled := payment.PeekCreditorMember(executed.Result); entry.Member != member && header.Time != 0 && (!isSettled || creditor != int(member)) {
+			creditor, isSettled := payment.PeekCreditorMember(executed.Result)
+			isCredited := isSettled && creditor == int(x.member)
+			if isForeign && !isCredited {
 				continue
 			}
 			entry.Index, entry.Instruction, entry.Result = executed.Index, executed.Data, executed.Result
-			result, isPayment, err := api.DecodeTransfer(entry, instruction)
-			ownsAccount := result.Reason == payment.ReasonNone && result.CreditorMember == int(member)
-			switch {
-			case err != nil:
+			// The ledger has decoded a settled payment, so it is valid and final.
+			if isSettled && entry.Time != 0 && payment.PeekIsPayment(executed.Data) {
+				x.appendEntry(isCredited)
+			} else if err := x.decodeAndAppendEntry(); err != nil {
 				return err
-			case isPayment && ownsAccount && instruction.Purpose != payment.PurposeDefunding:
-				e.entries[incomingPartition] = protocol.Append(e.entries[incomingPartition], entry)
-			case isPayment && (ownsAccount || entry.Member == member):
-				e.entries[outgoingPartition] = protocol.Append(e.entries[outgoingPartition], entry)
 			}
 		}
 	}
 	return err
+}
+
+// decodeAndAppendEntry appends x.entry if it is the final outcome of a payment of the member.
+func (x *extractor) decodeAndAppendEntry() error {
+	result, isPayment, err := api.DecodeTransfer(&x.entry, &x.instruction)
+	ownsAccount := result.Reason == payment.ReasonNone && result.CreditorMember == int(x.member)
+	if isPayment && (ownsAccount || x.entry.Member == x.member) {
+		x.appendEntry(ownsAccount && x.instruction.Purpose != payment.PurposeDefunding)
+	}
+	return err
+}
+
+func (x *extractor) appendEntry(isIncoming bool) {
+	number := outgoingPartition
+	if isIncoming {
+		number = incomingPartition
+	}
+	x.buffers[number] = protocol.Append(x.buffers[number], &x.entry)
 }

@@ -112,6 +112,15 @@ func (p partition) listSegments() (firstBlocks []protocol.Sequence, err error) {
 
 // findSegment returns the last segment that begins at or before sequence, or one without frames if there is none.
 func (p partition) findSegment(sequence protocol.Sequence) (*segment, error) {
+	found, err := p.locateSegment(sequence)
+	if err != nil || found.first == 0 {
+		return found, err
+	}
+	return found, found.readTable()
+}
+
+// locateSegment is findSegment without the frames.
+func (p partition) locateSegment(sequence protocol.Sequence) (*segment, error) {
 	found := &segment{partition: p, limit: math.MaxInt64}
 	if p.directory == "" {
 		return found, nil
@@ -130,7 +139,7 @@ func (p partition) findSegment(sequence protocol.Sequence) (*segment, error) {
 		return found, err
 	}
 	found.first = firstBlocks[nextIndex-1]
-	return found, found.readTable()
+	return found, nil
 }
 
 // blockRange is the blocks first through last.

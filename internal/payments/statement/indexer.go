@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
-	indexInterval = 50 * time.Millisecond
+	// A write takes about 25 system calls whatever its size, so blocks wait for indexInterval, or until they have
+	// indexedWeight.
+	indexInterval = 200 * time.Millisecond
+	indexedWeight = 4 << 20
 	// The weight of a block is its payload size plus blockWeight, and approximates its memory.
 	blockWeight = 2 << 10
 	// maxQueuedWeight bounds the blocks that wait. Any further one is left to FillIndex.
@@ -19,7 +21,10 @@ const (
 
 // Indexer extends an Index with the blocks that a replica executes.
 type Indexer struct {
-	index Index
+	index     Index
+	extractor extractor
+	// filled signals that the queue has reached indexedWeight.
+	filled chan struct{}
 
 	mutex        sync.Mutex
 	queued       []protocol.ExecutedBlock
@@ -27,7 +32,9 @@ type Indexer struct {
 }
 
 // NewIndexer returns an indexer that writes index, which is from NewWritableIndex, while Run runs.
-func NewIndexer(index Index) *Indexer { return &Indexer{index: index} }
+func NewIndexer(index Index) *Indexer {
+	return &Indexer{index: index, extractor: extractor{member: index.member}, filled: make(chan struct{}, 1)}
+}
 
 // AddBlock queues an executed block. It never waits for the disk.
 func (x *Indexer) AddBlock(block *protocol.FullBlock, results protocol.BlockResults, _ []protocol.Reply) {
@@ -37,11 +44,23 @@ func (x *Indexer) AddBlock(block *protocol.FullBlock, results protocol.BlockResu
 		x.queued = append(x.queued, protocol.ExecutedBlock{FullBlock: *block, Results: results})
 		x.queuedWeight += block.Block.PayloadSize() + blockWeight
 	}
+	if x.queuedWeight >= indexedWeight {
+		select {
+		case x.filled <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Run indexes the queued blocks until ctx ends.
 func (x *Indexer) Run(ctx context.Context) {
-	for wait.Sleep(ctx, indexInterval) == nil {
+	for {
+		select {
+		case <-x.filled:
+		case <-time.After(indexInterval):
+		case <-ctx.Done():
+			return
+		}
 		x.indexBlocks()
 	}
 }
@@ -52,7 +71,7 @@ func (x *Indexer) indexBlocks() {
 	blocks := x.queued
 	x.queued, x.queuedWeight = nil, 0
 	x.mutex.Unlock()
-	extracts, err := extractBlocks(x.index.member, blocks)
+	extracts, err := x.extractor.readBlocks(blocks)
 	for start, end := 0, 1; start < len(extracts); end++ {
 		if end == len(extracts) || extracts[end].chainBefore != extracts[end-1].chainAfter {
 			x.index.storeExtracts(extracts[start:end])

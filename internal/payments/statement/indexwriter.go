@@ -42,6 +42,7 @@ type indexWriter struct {
 	// segmentSizes holds the size at which a segment of each partition ends. It is 0 until the writer has created a
 	// segment, so that it first appends to none that a power loss may have damaged.
 	segmentSizes [partitionCount]int64
+	tails        [partitionCount]segmentTail
 }
 
 // modifyFiles calls modify, and reports its result, unless the index is only read or another process keeps it locked.
@@ -98,7 +99,11 @@ func (x Index) storeExtracts(extracts []extract) {
 // storePrefix makes one segment cover a prefix of extracts, and returns its length, which is 0 after a repair.
 func (p partition) storePrefix(extracts []extract) (count int, err error) {
 	first := extracts[0].sequence
-	target, err := p.findSegment(first)
+	tail := &p.writer.tails[p.number]
+	target, err := p.locateSegment(first)
+	if err == nil && target.first != 0 {
+		err = tail.readTable(target)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -112,7 +117,7 @@ func (p partition) storePrefix(extracts []extract) (count int, err error) {
 		}
 		target.first, target.frames = first, nil
 	}
-	return target.appendExtracts(extracts[:countThrough(target.limit)], p.writer.segmentSizes[p.number])
+	return target.appendExtracts(extracts[:countThrough(target.limit)], p.writer.segmentSizes[p.number], tail)
 }
 
 // partitionUsage describes the disk space of a partition, in bytes.

@@ -171,40 +171,45 @@ func (s *segment) hasRoom(maxSize int64) bool {
 
 // appendExtracts writes a prefix of extracts, which follow the segment's last block, and returns its length. If
 // the last frame is damaged, it discards that instead.
-func (s *segment) appendExtracts(extracts []extract, maxSize int64) (count int, err error) {
+func (s *segment) appendExtracts(extracts []extract, maxSize int64, tail *segmentTail) (count int, err error) {
 	firstChanged, startOffset := max(len(s.frames)-1, 0), s.getLastFrame().getEndOffset()
-	var data, records []byte
-	// hasher is nil, or has consumed the entries of the last frame.
-	var hasher hash.Hash
+	// The tail shares the frames that this loop modifies.
+	tail.frames = nil
+	tail.buffer = resetBuffer(tail.buffer)
+	isHasherPrepared := false
 	for ; count < len(extracts) && s.hasRoom(maxSize); count++ {
-		added, previous := extracts[count].entries[s.number], s.getLastFrame()
-		if len(s.frames) == 0 || len(added) > 0 && (previous.size >= frameSize || previous.last-s.getFrameBefore(len(s.frames)-1).last >= frameBlockCount) {
-			s.frames, hasher = append(s.frames, frame{offset: previous.getEndOffset()}), nil
+		added := extracts[count].entries[s.number]
+		if len(s.frames) == 0 || len(added) > 0 && s.isLastFrameFull() {
+			s.frames = append(s.frames, frame{offset: s.getLastFrame().getEndOffset()})
+			isHasherPrepared = false
 		}
 		current := &s.frames[len(s.frames)-1]
-		if current.last, current.chainAfter = extracts[count].sequence, extracts[count].chainAfter; len(added) == 0 {
+		current.last = extracts[count].sequence
+		current.chainAfter = extracts[count].chainAfter
+		if len(added) == 0 {
 			continue
 		}
-		if hasher == nil {
-			// The new digest must vouch for nothing that the old one does not.
-			stored, err := s.readData(*current)
+		if !isHasherPrepared {
+			err := tail.prepareHasher(s, *current)
 			if errors.Is(err, errDamagedFrame) {
 				return 0, s.discardFrames(len(s.frames) - 1)
 			}
 			if err != nil {
 				return 0, err
 			}
-			hasher = sha256.New()
-			hasher.Write(stored)
+			isHasherPrepared = true
 		}
-		hasher.Write(added)
-		hasher.Sum(current.digest[:0])
-		current.size, data = current.size+uint32(len(added)), append(data, added...)
+		tail.hasher.Write(added)
+		tail.hasher.Sum(current.digest[:0])
+		current.size += uint32(len(added))
+		tail.buffer = append(tail.buffer, added...)
 	}
-	for index := firstChanged; index < len(s.frames); index++ {
-		records = append(records, s.encodeRecord(s.getFrameBefore(index), s.frames[index])...)
-	}
-	return count, s.writeFile(data, startOffset, records, firstChanged)
+	return count, s.writeFile(tail.buffer, startOffset, tail.setFrames(s, firstChanged), firstChanged)
+}
+
+func (s *segment) isLastFrameFull() bool {
+	last := s.getLastFrame()
+	return last.size >= frameSize || last.last-s.getFrameBefore(len(s.frames)-1).last >= frameBlockCount
 }
 
 // writeFile writes data before the records that describe it, because readers take no lock.
