@@ -64,7 +64,7 @@ type Index struct {
 	lookupSlots *semaphore.Weighted
 	// These fields are used only by Run.
 	readErrorTimeout time.Duration
-	keyCounts        keyCounter
+	encoder          recordEncoder
 	backlog          backlog
 	directoryLock    io.Closer
 
@@ -82,6 +82,7 @@ func New(config Config) *Index {
 	return &Index{
 		Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups),
 		readErrorTimeout: recordstore.DefaultReadErrorTimeout,
+		encoder:          recordEncoder{member: config.Identity.Member, includesReturns: config.retirement != 0},
 	}
 }
 
@@ -262,7 +263,7 @@ func (x *Index) openStore(ctx context.Context) error {
 		return errors.Join(store.MarkDamaged(errors.New("they belong to another cluster, member or format")), store.Close())
 	}
 	// The store may lack records that were counted.
-	x.keyCounts, x.backlog.isRebuilding = keyCounter{}, cursor == 0
+	x.encoder.keyCounts, x.backlog.isRebuilding = keyCounter{}, cursor == 0
 	x.publishStore(store, cursor)
 	return nil
 }
@@ -325,7 +326,11 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	}
 	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
 	var appendErr error
-	if err := source.ScanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
+	scanEntries := source.ScanIncomingEntries
+	if x.encoder.includesReturns {
+		scanEntries = source.ScanEntries
+	}
+	if err := scanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
 		if len(entries) == 0 {
 			return nil
 		}
@@ -354,15 +359,10 @@ func (x *Index) appendPage(next page) error {
 	if next.last <= x.cursor {
 		return nil
 	}
-	var records []recordstore.Record
-	for index := range next.entries {
-		if value := x.encodeEntry(&next.entries[index], next.day); value != nil {
-			records = append(records, recordstore.Record{Partition: recordstore.Partition(next.day), Value: value})
-		}
-	}
+	records := x.encoder.encodeEntries(next.entries, next.day)
 	if err := x.store.Append(records, x.encodeState(next.last)); err != nil {
 		// The counts include records, so they are no longer lower bounds.
-		x.keyCounts = keyCounter{}
+		x.encoder.keyCounts = keyCounter{}
 		return err
 	}
 	x.publishStore(x.store, next.last)

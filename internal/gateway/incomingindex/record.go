@@ -2,8 +2,7 @@ package incomingindex
 
 import (
 	"errors"
-	"maps"
-	"slices"
+	"strings"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
@@ -11,23 +10,31 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-const (
-	// MaxPaymentsPerIdentifier is the number of payments that may share an identifier by which one of them is found.
-	MaxPaymentsPerIdentifier = 1024
-	maxCountedKeys           = 1 << 16
-)
+// MaxPaymentsPerIdentifier is the number of payments that may share an identifier by which one of them is found.
+const MaxPaymentsPerIdentifier = 1024
+
+var errNotSettled = errors.New("the record is not a settled transfer")
+
+// decodeSettledInstruction decodes entry into instruction, and reports whether it is a settled transfer.
+func decodeSettledInstruction(entry *query.Entry, instruction *payment.Instruction) (creditorMember int, isSettled bool) {
+	result, err := payment.DecodeResult(entry.Result)
+	if err != nil || result.Reason != payment.ReasonNone {
+		return 0, false
+	}
+	return result.CreditorMember, instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer
+}
 
 // DecodeSettled returns the transfer that entry settled on day, or nil. The result shares no memory with entry.
 func DecodeSettled(entry *query.Entry, day payment.Date) *payment.SettledPayment {
 	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(instruction)
-	result, err := payment.DecodeResult(entry.Result)
-	if err != nil || result.Reason != payment.ReasonNone || instruction.Decode(entry.Instruction) != nil || instruction.Kind != payment.KindTransfer {
+	creditorMember, isSettled := decodeSettledInstruction(entry, instruction)
+	if !isSettled {
 		return nil
 	}
 	return &payment.SettledPayment{
 		Transfer: instruction.CopyTransfer(), Sequence: uint64(entry.Sequence), Index: entry.Index,
-		Member: int(entry.Member), CreditorMember: result.CreditorMember, Day: day,
+		Member: int(entry.Member), CreditorMember: creditorMember, Day: day,
 	}
 }
 
@@ -52,13 +59,13 @@ func decodeRecord(value []byte) (settled *payment.SettledPayment, keyMask uint8,
 		return nil, 0, err
 	}
 	if settled = DecodeSettled(&stored.entry, stored.day); settled == nil {
-		return nil, 0, errors.New("the record is not a settled transfer")
+		return nil, 0, errNotSettled
 	}
 	return settled, stored.keyMask, nil
 }
 
-func listIdentifiers(transfer *payment.Transfer) [5]string {
-	return [...]string{transfer.ID, transfer.UETR, transfer.TransactionID, transfer.InstructionID, transfer.EndToEndID}
+func listIdentifiers(transfer *payment.Instruction) [5][]byte {
+	return [...][]byte{transfer.ID, transfer.UETR, transfer.TransactionID, transfer.InstructionID, transfer.EndToEndID}
 }
 
 // getReturnsKey returns the key of the returns of the payment at a position. It is longer than the key of the position.
@@ -66,64 +73,46 @@ func getReturnsKey(sequence uint64, index uint32) string {
 	return outgoingindex.GetPositionKey(sequence, index) + "returns"
 }
 
-// listKeys puts all kinds of identifier in one key space, so equal identifiers of a payment take one index entry.
+// keyList holds keys whose text shares few allocations.
+type keyList struct {
+	keys []string
+	text strings.Builder
+}
+
+func (l *keyList) addKey(key []byte) {
+	start := l.text.Len()
+	l.text.Write(key)
+	l.keys = append(l.keys, l.text.String()[start:])
+}
+
+// addRecordKeys adds the keys of stored, whose decoded instruction is transfer. All kinds of identifier are in one key
+// space, so equal identifiers of a payment take one index entry.
+func (l *keyList) addRecordKeys(stored *record, transfer *payment.Instruction) {
+	if transfer.Purpose == payment.PurposeReturn {
+		original := transfer.CopyOriginal()
+		l.keys = append(l.keys, getReturnsKey(original.Sequence, original.Index))
+		return
+	}
+	l.addKey([]byte(outgoingindex.GetPositionKey(uint64(stored.entry.Sequence), stored.entry.Index)))
+	for index, identifier := range listIdentifiers(transfer) {
+		if stored.keyMask&(1<<index) != 0 {
+			l.addKey(identifier)
+		}
+	}
+}
+
+// listKeys implements recordstore.Options.ListKeys.
 func listKeys(value []byte) ([]string, error) {
-	settled, keyMask, err := decodeRecord(value)
-	if err != nil {
+	var stored record
+	if err := protocol.Decode(value, &stored); err != nil {
 		return nil, err
 	}
-	if original := &settled.Transfer.Original; settled.Transfer.Purpose == payment.PurposeReturn {
-		return []string{getReturnsKey(original.Sequence, original.Index)}, nil
+	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
+	defer outgoingindex.InstructionPool.Put(instruction)
+	if _, isSettled := decodeSettledInstruction(&stored.entry, instruction); !isSettled {
+		return nil, errNotSettled
 	}
-	keys := []string{outgoingindex.GetPositionKey(settled.Sequence, settled.Index)}
-	for index, identifier := range listIdentifiers(&settled.Transfer) {
-		if keyMask&(1<<index) != 0 {
-			keys = append(keys, identifier)
-		}
-	}
-	return keys, nil
-}
-
-// encodeEntry returns the value for an entry of day, or nil if the index does not hold such an entry.
-func (x *Index) encodeEntry(entry *query.Entry, day payment.Date) []byte {
-	if creditor, _ := payment.PeekCreditorMember(entry.Result); creditor != int(x.Identity.Member) && x.retirement == 0 {
-		return nil
-	}
-	settled, stored, member := DecodeSettled(entry, day), record{entry: *entry, day: day}, int(x.Identity.Member)
-	switch {
-	case settled == nil:
-		return nil
-	case settled.Transfer.Purpose == payment.PurposePayment && settled.CreditorMember == member:
-		identifiers := listIdentifiers(&settled.Transfer)
-		for index, identifier := range identifiers {
-			if identifier != "" && !slices.Contains(identifiers[:index], identifier) && x.keyCounts.admitKey(identifier, day) {
-				stored.keyMask |= 1 << index
-			}
-		}
-	case settled.Transfer.Purpose != payment.PurposeReturn || settled.Member != member || x.retirement == 0:
-		return nil
-	}
-	return protocol.Encode(&stored)
-}
-
-// keyCounter keeps an identifier that payers repeat, such as NOTPROVIDED, from filling one bucket of the store.
-type keyCounter struct {
-	day payment.Date
-	// counts holds lower bounds of the number of records of day with each key. It forgets the rare keys.
-	counts map[string]int
-}
-
-// admitKey counts key, and reports false only if more than MaxPaymentsPerIdentifier records of day have it. Those
-// expire with the record that lacks the key, so no lookup trusts the key meanwhile.
-func (c *keyCounter) admitKey(key string, day payment.Date) bool {
-	if c.counts == nil || c.day != day {
-		c.day, c.counts = day, map[string]int{}
-	}
-	if len(c.counts) == maxCountedKeys {
-		for threshold := 1; len(c.counts) > maxCountedKeys/2; threshold *= 2 {
-			maps.DeleteFunc(c.counts, func(_ string, count int) bool { return count <= threshold })
-		}
-	}
-	c.counts[key]++
-	return c.counts[key] <= MaxPaymentsPerIdentifier+1
+	var list keyList
+	list.addRecordKeys(&stored, instruction)
+	return list.keys, nil
 }

@@ -24,7 +24,7 @@ func TestImportOfAnUnprovedIndexRestoresItsLostKeysAndRepeatsNoPayment(t *testin
 		require.NoError(t, x.appendPage(newPage(t, sequence+1, paymentCount, "")))
 	}
 	// Failed appends of release 7ebecb2 raised this count.
-	x.keyCounts.counts["lost"] = 2 * MaxPaymentsPerIdentifier
+	x.encoder.keyCounts.counts["lost"] = 2 * MaxPaymentsPerIdentifier
 	require.NoError(t, x.appendPage(newPage(t, 4, 1, "lost")))
 	x.closeStore()
 	recordstoretest.SignAsRelease7ebecb2(t, x.Directory, "incoming", testKey)
