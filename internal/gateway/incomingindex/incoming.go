@@ -216,6 +216,7 @@ func (x *Index) getOptions() recordstore.Options {
 	options := recordstore.NewOptions(listKeys, x.MaxOpenFiles)
 	options.GetKey, options.Purpose, options.Source, options.IsLoadingPaused = x.GetKey, "incoming", x.Source, x.IsLoadingPaused
 	options.FileSystem, options.ReadErrorTimeout = x.FileSystem, x.readErrorTimeout
+	options.IsReadRarely = true
 	return options
 }
 

@@ -3,6 +3,7 @@ package pagefile
 import (
 	"crypto/sha256"
 	"slices"
+	"sync"
 )
 
 // tail is the end of a file that this process writes. Its hashes come from the writer's memory, never from the disk.
@@ -16,6 +17,8 @@ type tail struct {
 	partialPages map[int64]*partialPage
 }
 
+var partialPagePool = sync.Pool{New: func() any { return new(partialPage) }}
+
 type partialPage struct {
 	data        [PageSize]byte
 	writtenSize int
@@ -26,7 +29,8 @@ func (t *tail) addPagePart(data []byte, offset int64) {
 	pageStart := offset / PageSize * PageSize
 	if len(data) < PageSize {
 		if t.partialPages[pageStart] == nil {
-			t.partialPages[pageStart] = new(partialPage)
+			t.partialPages[pageStart] = partialPagePool.Get().(*partialPage)
+			t.partialPages[pageStart].writtenSize = 0
 		}
 		page := t.partialPages[pageStart]
 		if page.writtenSize += copy(page.data[offset-pageStart:], data); page.writtenSize < PageSize {
@@ -34,6 +38,7 @@ func (t *tail) addPagePart(data []byte, offset int64) {
 		}
 		data = page.data[:]
 		delete(t.partialPages, pageStart)
+		defer partialPagePool.Put(page)
 	}
 	hash, hashOffset := sha256.Sum256(data), getHashOffset(pageStart-t.start)
 	t.hashes = append(t.hashes, make([]byte, max(0, hashOffset+hashSize-int64(len(t.hashes))))...)

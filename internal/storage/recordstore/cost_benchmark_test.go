@@ -12,7 +12,10 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-var costRecordCount = flag.Int("records", 2_000_000, "number of records that BenchmarkCost appends")
+var (
+	costRecordCount = flag.Int("records", 2_000_000, "number of records that BenchmarkCost appends")
+	isReadRarely    = flag.Bool("read-rarely", false, "give BenchmarkCost the options of the incoming index")
+)
 
 const (
 	costKeySize, costValueSize = 36, 110
@@ -79,6 +82,7 @@ func reportLookupCost(b *testing.B, s *Store, unit string, first, rangeSize int)
 func BenchmarkCost(b *testing.B) {
 	options := NewOptions(func(value []byte) ([]string, error) { return []string{string(value[:costKeySize])}, nil }, 1000)
 	options.SyncInterval = time.Hour
+	options.IsReadRarely = *isReadRarely
 	for b.Loop() {
 		s, err := Open(b.Context(), b.TempDir(), options)
 		require.NoError(b, err)

@@ -19,12 +19,8 @@ const (
 	taskCount
 )
 
-const (
-	// rootSizeRatio is the least ratio between the sizes of two consecutive runs of the root.
-	rootSizeRatio = 4
-	// maxRetryIntervals bounds the delay after repeated failures of a task, in units of SyncInterval.
-	maxRetryIntervals = 8
-)
+// maxRetryIntervals bounds the delay after repeated failures of a task, in units of SyncInterval.
+const maxRetryIntervals = 8
 
 // flush holds the changes that one manifest makes durable.
 type flush struct {
@@ -111,12 +107,7 @@ func (s *Store) completeFlush() error {
 		if addedCount == 0 {
 			return nil
 		}
-		mergedCount := addedCount
-		runs := r.reserveRuns(root, func(older *run) bool {
-			isSimilar := older.entryCount < rootSizeRatio*mergedCount
-			mergedCount += older.entryCount
-			return isSimilar && mergedCount < s.options.MaxNodeEntries
-		})
+		runs := r.reserveRuns(root, s.selectSimilarRuns(addedCount))
 		return r.mergeInto(context.Background(), r.addOutput(root, countEntries(runs)+addedCount), runs, []*cursor{pending.table.newSortedCursor()}, pending.content.cutoff)
 	})
 	if err != nil {

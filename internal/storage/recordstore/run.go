@@ -243,16 +243,20 @@ func (r *run) openForLookups() (*pagefile.Reader, error) {
 	return reader, err
 }
 
-// getMaxFileCount bounds the files down to depth: those of the root, and two for each node that has children.
-func getMaxFileCount(depth uint8) int {
-	return childCount + 2*(1<<(levelBits*depth)/(childCount-1))
+// getMaxFileCount bounds the files down to depth: those of the root, and those of the children of each other node.
+func (o *Options) getMaxFileCount(depth uint8) int {
+	filesPerParent := 2
+	if o.IsReadRarely {
+		filesPerParent += levelBits - 1
+	}
+	return childCount + filesPerParent*(1<<(levelBits*depth)/(childCount-1))
 }
 
 // openRuns keeps open the levels nearest to the root, as many as the limit allows.
 func (s *Store) openRuns(runs []*run) (err error) {
 	readers := make(map[uint64]*pagefile.Reader)
 	for _, r := range runs {
-		if getMaxFileCount(r.node.depth) > s.options.MaxOpenFiles/2 {
+		if s.options.getMaxFileCount(r.node.depth) > s.options.MaxOpenFiles/2 {
 			continue
 		}
 		if readers[r.fileID] == nil {

@@ -60,7 +60,8 @@ type Options struct {
 	SyncEntries, MaxMemoryEntries int
 	// MaxNodeEntries is the number of index entries from which a node moves them to its children.
 	MaxNodeEntries uint64
-	// IsReadRarely makes appends cheaper and lookups dearer.
+	// IsReadRarely lets the nodes below the root keep several runs. Merges then write half as much, and a lookup
+	// reads about twice as many filters.
 	IsReadRarely bool
 	// MaxOpenFiles is divided between the runs that stay open (half), lookups (a quarter), and writes and
 	// merges. Those need up to about 30 files, whatever the limit.

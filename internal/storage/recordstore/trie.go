@@ -15,6 +15,8 @@ const (
 	levelBits  = 4
 	childCount = 1 << levelBits
 	maxDepth   = 6
+	// runSizeRatio is the least ratio between the sizes of two consecutive runs of a node.
+	runSizeRatio = 2
 )
 
 // node covers the hashes whose first levelBits*depth bits are prefix.
@@ -27,8 +29,8 @@ var root node
 
 func getNode(hash uint64, depth uint8) node { return node{depth, hash >> (64 - levelBits*depth)} }
 
-// trie holds the runs of each node, oldest first. Below the root a node has one run, or two while the
-// first is being moved to its children. It is immutable.
+// trie holds the runs of each node, oldest first. Without Options.IsReadRarely, a node below the root has one run,
+// or two while the first is being moved to its children. It is immutable.
 type trie map[node][]*run
 
 func newTrie(runs []*run) trie {
@@ -78,6 +80,24 @@ func (r *replacement) reserveRuns(source node, isSelected func(*run) bool) (rese
 }
 
 func selectAll(*run) bool { return true }
+
+// selectSimilarRuns returns a selector for reserveRuns of the runs that addedCount new entries are merged with.
+func (s *Store) selectSimilarRuns(addedCount uint64) func(*run) bool {
+	mergedCount := addedCount
+	return func(older *run) bool {
+		isSimilar := older.entryCount < runSizeRatio*mergedCount
+		mergedCount += older.entryCount
+		return isSimilar && mergedCount < s.options.MaxNodeEntries
+	}
+}
+
+// selectNewestRuns returns a selector for reserveRuns of runCount runs.
+func selectNewestRuns(runCount int) func(*run) bool {
+	return func(*run) bool {
+		runCount--
+		return runCount >= 0
+	}
+}
 
 // addOutput adds a run for about expectedCount entries. It must precede every call of mergeInto.
 func (r *replacement) addOutput(target node, expectedCount uint64) *run {
@@ -226,11 +246,20 @@ func (r *replacement) moveToChildren(ctx context.Context, parent node, cutoff Pa
 	if countEntries(runs) < r.store.options.MaxNodeEntries/2 {
 		return errNodeBusy
 	}
+	addedCount := countEntries(runs) / childCount
 	var childRuns [childCount][]*run
 	for index := range uint64(childCount) {
 		child := node{parent.depth + 1, parent.prefix<<levelBits | index}
-		childRuns[index] = r.reserveRuns(child, selectAll)
-		r.addOutput(child, countEntries(childRuns[index])+countEntries(runs)/childCount)
+		switch {
+		case !r.store.options.IsReadRarely:
+			childRuns[index] = r.reserveRuns(child, selectAll)
+		case index == 0:
+			childRuns[index] = r.reserveRuns(child, r.store.selectSimilarRuns(addedCount))
+		default:
+			// Siblings share their files, and a file stays until all its runs are replaced.
+			childRuns[index] = r.reserveRuns(child, selectNewestRuns(len(childRuns[0])))
+		}
+		r.addOutput(child, countEntries(childRuns[index])+addedCount)
 	}
 	return readRuns(runs, func(cursors []*cursor) error {
 		for index, output := range r.outputs {
