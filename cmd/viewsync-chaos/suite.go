@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -33,6 +34,7 @@ type suiteFlags struct {
 	options        suite.Options
 	scenarioPaths  []string
 	baselineBinary string
+	writesProfiles bool
 }
 
 func newSuiteCommand() *cobra.Command {
@@ -73,6 +75,7 @@ answer or a violated promise. Missed targets are only reported.`,
 	set.DurationSliceVar(&options.Outages, "outages", []time.Duration{time.Second, 5 * time.Second, 20 * time.Second, time.Minute}, "outage lengths of the rejoin part")
 	set.StringSliceVar(&flags.scenarioPaths, "scenarios", defaultScenarioPaths, "scenario files of the faults part, which keep their own size and load")
 	set.StringVar(&flags.baselineBinary, "baseline-binary", "", "earlier viewsync executable that runs each part alternately with --binary")
+	set.BoolVar(&flags.writesProfiles, "cpu-profiles", false, "with --binary, write CPU profiles of each measurement without faults under profiles/ in the output directory")
 	set.IntVar(&options.HeldIDCount, "held-ids", 0, "payments that the gateway of the gateway-cost part makes before the measurement")
 	set.DurationSliceVar(&options.RoundTrips, "round-trips", []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 250 * time.Millisecond}, "round trips of the links part")
 	set.Float64SliceVar(&options.LossPercents, "loss-percents", []float64{0, 1, 3}, "packet losses of the links part")
@@ -81,6 +84,9 @@ answer or a violated promise. Missed targets are only reported.`,
 }
 
 func (f *suiteFlags) completeOptions() error {
+	if f.writesProfiles && f.binary == "" {
+		return errors.New("--cpu-profiles requires --binary")
+	}
 	if err := f.options.Validate(); err != nil || !f.options.HasPart(suite.FaultsPart) {
 		return err
 	}
@@ -97,22 +103,31 @@ func (f *suiteFlags) completeOptions() error {
 	return nil
 }
 
-func (f *machineFlags) newBuild() suite.Build {
+func (f *machineFlags) newBuild(writesProfiles bool) suite.Build {
+	var replicaFlags []string
+	profileDirectory := ""
+	if writesProfiles {
+		replicaFlags = []string{"--pprof"}
+		profileDirectory = filepath.Join(f.outputDirectory, "profiles")
+	}
 	return suite.Build{
 		Cluster: localcluster.Options{
 			TemporaryParent: f.dataDirectory,
 			InitExecutable:  f.binary,
-			Command:         func(_ int, directory string) []string { return f.getReplicaCommand(directory, nil, nil, 0) },
+			Command: func(_ int, directory string) []string {
+				return append(f.getReplicaCommand(directory, nil, nil, 0), replicaFlags...)
+			},
 		},
-		HasGateways: f.binary != "",
-		RunScenario: f.runScenario,
+		HasGateways:      f.binary != "",
+		ProfileDirectory: profileDirectory,
+		RunScenario:      f.runScenario,
 	}
 }
 
 func (f *suiteFlags) runSuite(ctx context.Context) error {
 	f.options.IdleTime = f.idleTime
 	f.options.Progress = os.Stderr
-	f.options.Build = f.newBuild()
+	f.options.Build = f.newBuild(f.writesProfiles)
 	if f.baselineBinary != "" {
 		baseline := f.machineFlags
 		baseline.binary = f.baselineBinary
@@ -120,7 +135,7 @@ func (f *suiteFlags) runSuite(ctx context.Context) error {
 		if err := os.MkdirAll(baseline.outputDirectory, 0o755); err != nil {
 			return err
 		}
-		f.options.Baseline = new(baseline.newBuild())
+		f.options.Baseline = new(baseline.newBuild(f.writesProfiles))
 	}
 	result := suite.Run(ctx, f.options)
 	fmt.Print(result.FormatTable())

@@ -19,6 +19,8 @@ const (
 const (
 	singleP50TargetMs = 40
 	gatewayPeakTarget = 500_000
+	// answerDeadline is that of an instant payment.
+	answerDeadline = 7 * time.Second
 	// The targets for a gateway's CPU time per payment, in microseconds.
 	batchCostTarget  = 10
 	repeatCostTarget = 15
@@ -59,6 +61,27 @@ func (r *runner) measureGatewayPeak(ctx context.Context) error {
 	_, uniformErr := r.runPeakProbe(ctx, "HTTP peak with equal senders", uniform, gatewayPeakDuration, gatewayPeakTarget)
 	_, skewedErr := r.runPeakProbe(ctx, "HTTP peak with one busy firm", skewed, gatewayPeakDuration, gatewayPeakTarget)
 	return errors.Join(uniformErr, skewedErr)
+}
+
+// measureGatewayOverload offers twice the peak, and counts the payments that are answered within answerDeadline.
+func (r *runner) measureGatewayOverload(ctx context.Context) error {
+	load := ProbeLoad{RequestSize: r.RequestSize, UsesGateways: true}
+	peak, err := r.runPeakProbe(ctx, "Sustained HTTP peak", load, sustainedDuration, gatewayPeakTarget)
+	if err != nil {
+		return err
+	}
+	load.Rate = 2 * peak
+	load.ShedsLoad = true
+	probe, err := r.runProbe(ctx, load, sustainedDuration)
+	if err != nil {
+		return err
+	}
+	const name = "Twice the HTTP peak"
+	timelyRate := float64(probe.CountSavedWithin(answerDeadline)) / probe.ElapsedSeconds
+	r.result.addValue(fmt.Sprint(name, ": answered within ", answerDeadline), 100*timelyRate/float64(peak), "% of the peak", requireAtLeast(overloadTargetPercent))
+	r.result.addValue(name+": p99", probe.P99Ms, "ms", nil)
+	r.addHealth(name, probe)
+	return nil
 }
 
 // measureGatewayCost measures the CPU time that a gateway spends on one payment sent and about one received:

@@ -67,7 +67,22 @@ func (r *runner) runLatencyProbe(ctx context.Context, name string, load ProbeLoa
 	return nil
 }
 
+// addCPUTimes adds the CPU time of each class of processes for one saved instruction.
+func (r *runner) addCPUTimes(name string, probe *Probe) {
+	addSeconds := func(class string, seconds float64) {
+		r.result.addValue(name+": CPU time of "+class, 1e6*seconds/float64(probe.Saved), "µs/instruction", nil)
+	}
+	sorted := slices.Sorted(slices.Values(probe.CPUSeconds))
+	addSeconds("all replicas", probe.ReplicaCores*probe.ElapsedSeconds)
+	addSeconds("the median replica", sorted[len(sorted)/2])
+	addSeconds("the busiest replica", sorted[len(sorted)-1])
+	addSeconds("the load generator", probe.GeneratorCores*probe.ElapsedSeconds)
+}
+
 func (r *runner) addHealth(name string, probe *Probe) {
+	if probe.Saved > 0 {
+		r.addCPUTimes(name, probe)
+	}
 	r.result.addValue(name+": view changes", float64(probe.ViewChanges), "", requireAtMost(0))
 	r.result.addValue(name+": peak resident memory", probe.PeakMemoryMB, "MB", requireAtMost(report.MemoryTargetMB))
 }

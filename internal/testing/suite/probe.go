@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
@@ -27,7 +30,8 @@ type ProbeLoad struct {
 	UsesGateways bool `json:"uses_gateways"`
 	// IsUniform replaces the Zipf distribution over members and accounts.
 	IsUniform bool `json:"uniform"`
-	// IdleMembers and IDSeed are those of bench.Options.
+	// The remaining fields are those of bench.Options.
+	ShedsLoad   bool   `json:"sheds_load"`
 	IdleMembers []int  `json:"idle_members"`
 	IDSeed      uint64 `json:"id_seed"`
 }
@@ -127,7 +131,12 @@ func (r *runner) probeCluster(ctx context.Context, cluster *localcluster.Cluster
 	loadContext, endLoad := context.WithCancel(ctx)
 	longestLag := make(chan time.Duration)
 	go func() { longestLag <- measureLongestLag(loadContext, cluster) }()
-	err := probe.offerLoad(ctx, cluster, duration)
+	var profiler errgroup.Group
+	if r.build.ProfileDirectory != "" {
+		outputDirectory := filepath.Join(r.build.ProfileDirectory, strconv.Itoa(len(r.result.Probes)))
+		profiler.Go(func() error { return writeProfiles(ctx, cluster.Config, duration, outputDirectory) })
+	}
+	err := errors.Join(probe.offerLoad(ctx, cluster, duration), profiler.Wait())
 	endLoad()
 	probe.LongestLagSeconds = (<-longestLag).Seconds()
 	if err != nil {
@@ -170,6 +179,7 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	options := bench.NewOptions(cluster.Directory)
 	options.RequestSize = p.RequestSize
 	options.UsesGateways = p.UsesGateways
+	options.ShedsLoad = p.ShedsLoad
 	options.IdleMembers = p.IdleMembers
 	options.IDSeed = p.IDSeed
 	if p.IsUniform {
@@ -178,7 +188,7 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	var liveSavedCount atomic.Int64
 	options.OnRecord = func(record *history.Record) {
 		if record.Outcome == history.Saved {
-			liveSavedCount.Add(int64(len(record.Instructions)))
+			liveSavedCount.Add(int64(p.RequestSize))
 		}
 	}
 	var savedCount int64

@@ -56,6 +56,8 @@ type Build struct {
 	Cluster localcluster.Options
 	// HasGateways says that each of those replicas runs its member's gateway.
 	HasGateways bool
+	// ProfileDirectory, unless empty, gets a numbered directory of CPU profiles for each measurement without faults.
+	ProfileDirectory string
 	// RunScenario runs the measurements with faults.
 	RunScenario func(context.Context, *scenario.Scenario) (*report.Result, error)
 }
@@ -73,6 +75,7 @@ var parts = []part{
 	{"single", (*runner).measureSingleRequests},
 	{"gateways", requireGateways((*runner).measureGatewayLatency)},
 	{"gateway-peak", requireGateways((*runner).measureGatewayPeak)},
+	{"gateway-overload", requireGateways((*runner).measureGatewayOverload)},
 	{"gateway-cost", requireGateways((*runner).measureGatewayCost)},
 	{"peak", (*runner).measurePeak},
 	{"sustained", (*runner).measureSustainedPeak},

@@ -25,8 +25,8 @@ const (
 )
 
 type gatewayCall struct {
-	instructions [][]byte
-	onAnswer     func(answer)
+	transfers []payment.Transfer
+	onAnswer  func(answer)
 }
 
 // gatewaySender makes one HTTP call for each request, concurrently, and repeats a call that fails.
@@ -35,7 +35,10 @@ type gatewaySender struct {
 	client   *api.Client
 	currency payment.Currency
 	// businessDay is the payment.Date of new payments: the latest business day that the gateway has reported.
-	businessDay atomic.Uint32
+	businessDay  atomic.Uint32
+	fencingToken atomic.Pointer[string]
+	// shedsLoad is Options.ShedsLoad.
+	shedsLoad bool
 	// ctx ends when the sender closes.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -71,6 +74,7 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 		return nil, fmt.Errorf("business day of member %d: %w", directory.Self.ID, err)
 	}
 	s.businessDay.Store(uint32(day.Date))
+	s.fencingToken.Store(new(api.InitialFencingToken))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -84,7 +88,9 @@ func (g *Generator) openGatewayStreams(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			senders[s.member], g.clients = opened, append(g.clients, opened)
+			opened.shedsLoad = g.options.ShedsLoad
+			senders[s.member] = opened
+			g.clients = append(g.clients, opened)
 		}
 		senders[s.member].share += s.share
 		s.sender, s.isConcurrent = senders[s.member], true
@@ -102,61 +108,66 @@ func (s *gatewaySender) Close() {
 
 func (*gatewaySender) getStatistics() client.Statistics { return client.Statistics{} }
 
-func (s *gatewaySender) trySend(instructions [][]byte, onAnswer func(answer)) error {
+func (s *gatewaySender) getConnectionLimit() int64 {
+	return min(max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections)
+}
+
+func (s *gatewaySender) trySend(transfers []payment.Transfer, onAnswer func(answer)) error {
 	callCount := s.callCount.Add(1)
-	if callCount > maxGatewayCalls {
+	if callCount > maxGatewayCalls || s.shedsLoad && callCount > s.getConnectionLimit() {
 		s.callCount.Add(-1)
+		onAnswer(answer{err: client.ErrQueueFull})
 		return client.ErrQueueFull
 	}
-	if s.workerCount.Add(1) <= min(callCount, max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections) {
+	if s.workerCount.Add(1) <= min(callCount, s.getConnectionLimit()) {
 		s.workers.Go(s.runWorker)
 	} else {
 		s.workerCount.Add(-1)
 	}
-	s.calls <- gatewayCall{instructions, onAnswer}
+	s.calls <- gatewayCall{transfers, onAnswer}
 	return nil
 }
 
 func (s *gatewaySender) runWorker() {
-	gateway := s.client.WithTransport(newSerialTransport)
-	defer gateway.Close()
+	connection := &gatewayConnection{endpoint: s.client.GetEndpoint(), fencingToken: &s.fencingToken}
+	defer connection.closeSocket()
+	var requestBody []byte
+	var outcomes []checkedOutcome
 	for call := range s.calls {
-		response := s.submitInstructions(gateway, call.instructions)
-		s.callCount.Add(-1)
-		call.onAnswer(response)
+		path := api.BatchesPath
+		if len(call.transfers) == 1 {
+			path = api.PaymentsPath
+		}
+		requestBody = appendRequestBody(requestBody[:0], call.transfers, s.currency, payment.Date(s.businessDay.Load()))
+		connection.setRequest(path, requestBody)
+		err := api.Retry(s.ctx, func() error {
+			responseBody, err := connection.postRequest(s.ctx)
+			if err == nil {
+				outcomes, err = decodeOutcomes(outcomes, responseBody, len(call.transfers))
+			}
+			return err
+		})
+		s.finishCall(call, outcomes, err)
 	}
 }
 
-// submitInstructions dates the payments, and returns each outcome as the ledger encodes it. A payment that is
-// positioned before its predecessor gets no result, which counts as wrong.
-func (s *gatewaySender) submitInstructions(gateway *api.Client, instructions [][]byte) answer {
-	payments := make([]api.Payment, len(instructions))
-	for index, data := range instructions {
-		var instruction payment.Instruction
-		if err := instruction.Decode(data); err != nil {
-			return answer{err: err}
-		}
-		transfer := instruction.CopyTransfer()
-		transfer.Date = payment.Date(s.businessDay.Load())
-		payments[index] = api.NewPayment(transfer, s.currency)
-	}
-	outcomes := make([]api.Outcome, 1)
-	if err := api.Retry(s.ctx, func() (err error) {
-		if len(payments) == 1 {
-			outcomes[0], err = gateway.SubmitPayment(s.ctx, payments[0])
-		} else {
-			outcomes, err = gateway.SubmitBatch(s.ctx, payments)
-		}
-		return err
-	}); err != nil {
-		return answer{err: err}
+// finishCall answers call with each outcome as the ledger encodes it. An outcome that has another ID than its payment, or
+// is positioned before its predecessor, gets no result, which counts as wrong.
+func (s *gatewaySender) finishCall(call gatewayCall, outcomes []checkedOutcome, err error) {
+	s.callCount.Add(-1)
+	if err != nil || len(outcomes) != len(call.transfers) {
+		call.onAnswer(answer{err: err})
+		return
 	}
 	results := make([][]byte, len(outcomes))
 	repeatedCount := 0
 	var previous api.Position
-	for index, outcome := range outcomes {
-		if outcome.Position != nil && previous.Precedes(*outcome.Position) && outcome.ID == payments[index].ID {
-			results[index], previous = outcome.EncodeResult(), *outcome.Position
+	for index := range outcomes {
+		outcome := &outcomes[index]
+		hasStatusOfReason := outcome.Status == outcome.GetReason().Status()
+		if hasStatusOfReason && previous.Precedes(outcome.Position) && outcome.ID == call.transfers[index].ID {
+			results[index] = outcome.EncodeResult()
+			previous = outcome.Position
 		}
 		if outcome.Repeated {
 			repeatedCount++
@@ -165,5 +176,5 @@ func (s *gatewaySender) submitInstructions(gateway *api.Client, instructions [][
 			s.businessDay.Store(day)
 		}
 	}
-	return answer{result: client.Result{Results: results}, repeatedCount: repeatedCount}
+	call.onAnswer(answer{result: client.Result{Results: results}, repeatedCount: repeatedCount})
 }

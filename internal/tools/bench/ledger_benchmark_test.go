@@ -30,7 +30,8 @@ func BenchmarkStandardLoad(b *testing.B) {
 		source := payments.newSource(0, index, options.Seed)
 		source.member = selectByShare(payments.creditorLimits, 1-source.random.Float64())
 		requests[index].Member, requests[index].Session = source.member, 1
-		requests[index].Instructions, _, err = source.generateRequest(options.RequestSize)
+		transfers, _ := source.generateRequest(options.RequestSize)
+		requests[index].Instructions, err = encodeTransfers(transfers)
 		require.NoError(b, err)
 	}
 	state := ledger.New(ledger.Config{MemberCount: memberCount, AccountCount: accountCount, Rules: ledger.Rules{HasRealisticAccounts: true, IsTrial: true}})

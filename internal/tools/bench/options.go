@@ -44,6 +44,8 @@ type Options struct {
 	SeparateConnections bool
 	// UsesGateways sends each request as one HTTP call to its member's gateway.
 	UsesGateways bool
+	// ShedsLoad, with UsesGateways, refuses a request for which no connection is free. Otherwise the request waits.
+	ShedsLoad bool
 	// MovesRealMoney allows payments in a cluster that is not a trial cluster.
 	MovesRealMoney bool
 	// Session holds the options of every session but its origin.

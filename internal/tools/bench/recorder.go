@@ -77,7 +77,7 @@ func (r *recorder) beginRequest(record *history.Record, dueTime time.Time) {
 		r.waitStart = max(r.waitStart, record.Due)
 	}
 	r.pendingCount++
-	r.counts.Offered += int64(len(record.Instructions))
+	r.counts.Offered += int64(r.options.RequestSize)
 }
 
 func (r *recorder) finishRequest(record *history.Record, wrongCount, repeatedCount int) {
@@ -86,7 +86,7 @@ func (r *recorder) finishRequest(record *history.Record, wrongCount, repeatedCou
 	record.Done = r.toUnixNano(time.Now())
 	r.pendingCount--
 	r.longestGap = max(r.longestGap, record.Done-r.waitStart)
-	count := int64(len(record.Instructions))
+	count := int64(r.options.RequestSize)
 	switch record.Outcome {
 	case history.Saved:
 		r.counts.Saved += count

@@ -91,6 +91,16 @@ func (r *Result) Err() error {
 	return nil
 }
 
+// CountSavedWithin returns the number of instructions whose latency was at most limit.
+func (r *Result) CountSavedWithin(limit time.Duration) (count int64) {
+	for _, bar := range listBars(r.latencies) {
+		if bar[0] <= limit.Microseconds() {
+			count += bar[1]
+		}
+	}
+	return count
+}
+
 func (r *Result) computeSummary() {
 	r.Latencies = summarizeLatencies(r.latencies)
 	r.BusiestMember = summarizeLatencies(r.busiestLatencies)

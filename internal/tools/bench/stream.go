@@ -10,21 +10,24 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/tools/history"
+	"mirova.example/viewsync/payment"
 )
 
 // answer is the outcome of one request.
 type answer struct {
 	id     client.RequestID
 	result client.Result
+	// instructions are those of the signed request. A gateway does not show them.
+	instructions [][]byte
 	// repeatedCount is the number of payments that a gateway reported as saved before this request.
 	repeatedCount int
 	err           error
 }
 
-// sender submits the requests of one stream. Unless trySend fails, it calls onAnswer once. Unless
+// sender submits the requests of one stream. trySend calls onAnswer once, also if it fails. Unless
 // the stream isConcurrent, it answers requests one at a time in the order of sending.
 type sender interface {
-	trySend(instructions [][]byte, onAnswer func(answer)) error
+	trySend(transfers []payment.Transfer, onAnswer func(answer)) error
 	getStatistics() client.Statistics
 }
 
@@ -32,11 +35,20 @@ type sessionSender struct {
 	session *client.Session
 }
 
-func (s sessionSender) trySend(instructions [][]byte, onAnswer func(answer)) error {
-	return s.session.TrySend(instructions, func(call *client.Call) {
+func (s sessionSender) trySend(transfers []payment.Transfer, onAnswer func(answer)) error {
+	instructions, err := encodeTransfers(transfers)
+	if err != nil {
+		onAnswer(answer{err: err})
+		return err
+	}
+	err = s.session.TrySend(instructions, func(call *client.Call) {
 		result, err := call.GetResult()
-		onAnswer(answer{id: call.GetRequestID(), result: result, err: err})
+		onAnswer(answer{id: call.GetRequestID(), result: result, instructions: instructions, err: err})
 	})
+	if err != nil {
+		onAnswer(answer{instructions: instructions, err: err})
+	}
+	return err
 }
 
 func (s sessionSender) getStatistics() client.Statistics { return s.session.GetStatistics() }
@@ -65,16 +77,14 @@ type stream struct {
 // sendRequest sends the next request, and calls onDone, if it is not nil, after recording the outcome.
 // A full queue is a recorded refusal, not an error.
 func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) error {
-	instructions, expectations, err := s.source.generateRequest(r.options.RequestSize)
-	if err != nil {
-		return err
-	}
-	record := &history.Record{Member: uint32(s.member), Key: uint32(s.key), Instructions: instructions}
+	transfers, expectations := s.source.generateRequest(r.options.RequestSize)
+	record := &history.Record{Member: uint32(s.member), Key: uint32(s.key)}
 	r.beginRequest(record, dueTime)
 	s.pendingCount.Add(1)
 	finish := func(a answer) {
 		defer s.pendingCount.Add(-1)
 		record.Session, record.Number, record.Digest = a.id.Session, a.id.Number, a.id.Digest
+		record.Instructions = a.instructions
 		if a.id != (client.RequestID{}) {
 			record.Key = uint32(a.id.Key) // A rotation changes it.
 		}
@@ -94,11 +104,8 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 			onDone()
 		}
 	}
-	if err := s.sender.trySend(instructions, finish); err != nil {
-		finish(answer{err: err})
-		if !errors.Is(err, client.ErrQueueFull) {
-			return fmt.Errorf("member %d: %w", s.member, err)
-		}
+	if err := s.sender.trySend(transfers, finish); err != nil && !errors.Is(err, client.ErrQueueFull) {
+		return fmt.Errorf("member %d: %w", s.member, err)
 	}
 	return nil
 }

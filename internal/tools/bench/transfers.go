@@ -32,9 +32,6 @@ func NewTransferGenerator(cluster *config.Cluster) (*TransferGenerator, error) {
 
 // GenerateTransfers returns count payments of member. The seed fixes every field but the ID.
 func (g *TransferGenerator) GenerateTransfers(member, count int, seed uint64) []payment.Transfer {
-	source, transfers := g.workload.newSource(member, member, seed), make([]payment.Transfer, count)
-	for index := range transfers {
-		transfers[index], _ = source.generateTransfer()
-	}
+	transfers, _ := g.workload.newSource(member, member, seed).generateRequest(count)
 	return transfers
 }

@@ -150,19 +150,26 @@ func (w *workload) newSource(member, sessionIndex int, seed uint64) *paymentSour
 	}
 }
 
-func (s *paymentSource) generateRequest(size int) (instructions [][]byte, expectations []expectation, err error) {
-	instructions, expectations = make([][]byte, size), make([]expectation, size)
-	buffer := make([]byte, 0, size*instructionCapacity)
-	for index := range instructions {
-		var transfer payment.Transfer
-		transfer, expectations[index] = s.generateTransfer()
+func (s *paymentSource) generateRequest(size int) ([]payment.Transfer, []expectation) {
+	transfers := make([]payment.Transfer, size)
+	expectations := make([]expectation, size)
+	for index := range transfers {
+		transfers[index], expectations[index] = s.generateTransfer()
+	}
+	return transfers, expectations
+}
+
+func encodeTransfers(transfers []payment.Transfer) (instructions [][]byte, err error) {
+	instructions = make([][]byte, len(transfers))
+	buffer := make([]byte, 0, len(transfers)*instructionCapacity)
+	for index := range transfers {
 		start := len(buffer)
-		if buffer, err = payment.AppendTransfer(buffer, transfer); err != nil {
-			return nil, nil, err
+		if buffer, err = payment.AppendTransfer(buffer, transfers[index]); err != nil {
+			return nil, err
 		}
 		instructions[index] = buffer[start:]
 	}
-	return instructions, expectations, nil
+	return instructions, nil
 }
 
 func (s *paymentSource) generateTransfer() (payment.Transfer, expectation) {

@@ -88,7 +88,8 @@ func TestStandardPayloadsAreVaried(t *testing.T) {
 func BenchmarkGenerateRequest(b *testing.B) {
 	source := newStandardSource(b)
 	for b.Loop() {
-		_, _, err := source.generateRequest(100)
+		transfers, _ := source.generateRequest(100)
+		_, err := encodeTransfers(transfers)
 		require.NoError(b, err)
 	}
 }
