@@ -90,6 +90,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Checkpoints of a gateway's indexes](gateway-checkpoints.md)
 - [What a gateway deletes and trusts](gateway-files.md)
 - [A gateway after an outage](gateway-overload.md)
+- [The cost and limits of the dispatcher](gateway-dispatch.md)
 - [A response counts only if a gateway wrote it](gateway-responses.md)
 - [Single HTTP payments](http-payments.md)
 - [Lookups got 429 far below the rate limit](lookups-below-the-rate-limit.md)
