@@ -94,3 +94,14 @@ func BenchmarkCost(b *testing.B) {
 		require.NoError(b, s.Close())
 	}
 }
+
+// BenchmarkAbsentKey is the lookup of BenchmarkCost for absent keys, in an index without records, which fills in seconds.
+func BenchmarkAbsentKey(b *testing.B) {
+	for b.Loop() {
+		s, err := Open(b.Context(), b.TempDir(), NewOptions(nil, 1000))
+		require.NoError(b, err)
+		require.NoError(b, s.AddRandomEntries(b.Context(), uint64(*costRecordCount)))
+		reportLookupCost(b, s, "ns/absent", *costRecordCount, 1<<40)
+		require.NoError(b, s.Close())
+	}
+}

@@ -32,8 +32,9 @@ func (r *run) endsChunk(bucket uint64) bool {
 	return (bucket+1)%bucketsPerChunk == 0 || bucket+1 == r.bucketCount
 }
 
-// isEvictable reports whether merges remove the run's entries from the page cache. A small run is soon merged again.
-func (r *run) isEvictable() bool { return r.bucketCount > bucketsPerChunk }
+// isEvictable reports whether merges remove the run's entries from the page cache. A small run, or one of the
+// root, is soon merged again.
+func (r *run) isEvictable() bool { return r.node != root && r.bucketCount > bucketsPerChunk }
 
 // cursor reads entries in order of hash.
 type cursor struct {

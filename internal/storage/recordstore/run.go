@@ -25,7 +25,7 @@ import (
 //	252  checksum of the above, the run's ID and the bucket's index (4 bytes)
 //
 // Below the root, a second header for each bucket follows the first ones. Its filter has other probes, and is read
-// only if the first has passed. It needs no page cache, and saves nine of ten downloads during a restore.
+// only if the first has passed. It needs little page cache, and saves nine of ten downloads during a restore.
 //
 // An entry is a hash and a location, 8 bytes each.
 const (

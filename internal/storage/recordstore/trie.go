@@ -17,6 +17,8 @@ const (
 	maxDepth   = 6
 	// runSizeRatio is the least ratio between the sizes of two consecutive runs of a node.
 	runSizeRatio = 2
+	// Down to maxCachedFilterDepth, merges leave the second filters in the page cache. They take at most 134 MB.
+	maxCachedFilterDepth = 1
 )
 
 // node covers the hashes whose first levelBits*depth bits are prefix.
@@ -119,7 +121,7 @@ func finishFile(file *pagefile.File) (pagefile.Description, error) {
 func (r *replacement) finishOutputs() (err error) {
 	file := r.outputs[0].file
 	for _, output := range r.outputs {
-		if output.isEvictable() {
+		if output.isEvictable() && output.node.depth > maxCachedFilterDepth {
 			evictFileRange(file, output.headerOffset+output.getHeadersSize(), output.headerOffset+output.getFiltersSize())
 		}
 	}
