@@ -18,64 +18,51 @@ import (
 const (
 	// loaderConcurrency transfers fill a link of 1 Gbit/s to an object store.
 	loaderConcurrency = 16
-	// After a step that is not urgent, the loader sleeps a multiple of the time that it took. A download leaves
+	// After a range that is not urgent, the loader sleeps a multiple of the time that it took. A download leaves
 	// half of the link to lookups. Pages that are on the disk are only checked for damage, which can wait longer.
 	downloadSleepFactor = 1
 	scrubSleepFactor    = 30
 )
 
-// byteRange is the bytes of a file from start up to end.
-type byteRange struct{ start, end int64 }
-
-// loadStep is up to about pagefile.MaxExtentSize bytes of one file, which are loaded concurrently.
-type loadStep struct {
-	file *pagefile.File
-	// Each of transfers lies within one multiple of pagefile.MaxTransferSize. They hold size bytes.
-	transfers []byteRange
-	size      int64
-	// isUrgent means that many lookups or the next append need the bytes.
+// fileRange lies within one multiple of pagefile.MaxExtentSize.
+type fileRange struct {
+	file       *pagefile.File
+	start, end int64
+	// isUrgent means that most lookups or the next append need the range.
 	isUrgent bool
 }
 
 // loader verifies, and downloads where necessary, all that a store held when it was opened.
 type loader struct {
 	// remaining is in order of priority. Only the goroutine of loadTask uses it.
-	remaining     []loadStep
+	remaining     []fileRange
 	remainingSize atomic.Int64
 	isUrgent      atomic.Bool
 	isPaused      func() bool
 }
 
-// newLoader orders the first filters first, since every lookup needs them, and then the second ones, which about a tenth
-// need. The levels nearest to the root follow, since a Source replaces those soonest, and then the records, of which the
-// newest are retried most.
+// newLoader orders the filters first. The levels nearest to the root follow, since a Source replaces those
+// soonest, and then the records, of which the newest are retried most.
 func newLoader(s *Store) *loader {
-	firstFilters, secondFilters := map[string][]byteRange{}, map[string][]byteRange{}
-	for _, r := range s.manifest.runs {
-		name, secondOffset := r.getFileName(), r.getHeaderOffset(r.bucketCount)
-		firstFilters[name] = append(firstFilters[name], byteRange{r.headerOffset, secondOffset})
-		secondFilters[name] = append(secondFilters[name], byteRange{secondOffset, r.headerOffset + r.getFiltersSize()})
-	}
 	headersEnds := s.manifest.listHeadersEnds()
-	var first, second, deferred []loadStep
+	var urgent, deferred []fileRange
 	// The name of a file begins with its depth.
 	for _, name := range slices.Sorted(maps.Keys(headersEnds)) {
 		file := s.files[name]
-		first = append(first, listSteps(loadStep{file: file, isUrgent: true}, firstFilters[name]...)...)
-		second = append(second, listSteps(loadStep{file: file, isUrgent: true}, secondFilters[name]...)...)
-		deferred = append(deferred, listSteps(loadStep{file: file}, byteRange{headersEnds[name], file.GetInitialSize()})...)
+		urgent = appendRanges(urgent, fileRange{file, 0, headersEnds[name], true})
+		deferred = appendRanges(deferred, fileRange{file, headersEnds[name], file.GetInitialSize(), false})
 	}
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.files))) {
 		if file := s.files[name]; path.Dir(name) == logDirectoryName {
 			stableSize := file.GetInitialSize() / pagefile.MaxExtentSize * pagefile.MaxExtentSize
-			first = append(first, listSteps(loadStep{file: file, isUrgent: true}, byteRange{stableSize, file.GetInitialSize()})...)
-			deferred = append(deferred, listSteps(loadStep{file: file}, byteRange{0, stableSize})...)
+			urgent = appendRanges(urgent, fileRange{file, stableSize, file.GetInitialSize(), true})
+			deferred = appendRanges(deferred, fileRange{file, 0, stableSize, false})
 		}
 	}
-	l := &loader{remaining: slices.Concat(first, second, deferred), isPaused: s.options.IsLoadingPaused}
-	l.isUrgent.Store(len(first) > 0)
+	l := &loader{remaining: slices.Concat(urgent, deferred), isPaused: s.options.IsLoadingPaused}
+	l.isUrgent.Store(len(urgent) > 0)
 	for _, current := range l.remaining {
-		l.remainingSize.Add(current.size)
+		l.remainingSize.Add(current.end - current.start)
 	}
 	return l
 }
@@ -89,20 +76,12 @@ func (m *manifest) listHeadersEnds() map[string]int64 {
 	return ends
 }
 
-// listSteps divides ranges between copies of empty, which has no transfers.
-func listSteps(empty loadStep, ranges ...byteRange) (steps []loadStep) {
-	for _, added := range ranges {
-		for part := added; part.start < added.end; part.start = part.end {
-			part.end = min(added.end, (part.start/pagefile.MaxTransferSize+1)*pagefile.MaxTransferSize)
-			if len(steps) == 0 || steps[len(steps)-1].size >= pagefile.MaxExtentSize {
-				steps = append(steps, empty)
-			}
-			last := &steps[len(steps)-1]
-			last.transfers = append(last.transfers, part)
-			last.size += part.end - part.start
-		}
+func appendRanges(ranges []fileRange, added fileRange) []fileRange {
+	for part := added; part.start < added.end; part.start = part.end {
+		part.end = min(added.end, (part.start/pagefile.MaxExtentSize+1)*pagefile.MaxExtentSize)
+		ranges = append(ranges, part)
 	}
-	return steps
+	return ranges
 }
 
 func (l *loader) loadRemaining(ctx context.Context) error {
@@ -114,13 +93,10 @@ func (l *loader) loadRemaining(ctx context.Context) error {
 		}
 		l.remaining = l.remaining[1:]
 		l.isUrgent.Store(len(l.remaining) > 0 && l.remaining[0].isUrgent)
-		l.remainingSize.Add(-current.size)
-		if current.isUrgent {
+		if l.remainingSize.Add(current.start - current.end); current.isUrgent {
 			continue
 		}
-		// The transfers of such a step are consecutive.
-		start := current.transfers[0].start
-		evictFileRange(current.file, start, start+current.size)
+		evictFileRange(current.file, current.start, current.end)
 		factor := time.Duration(scrubSleepFactor)
 		if hasDownloaded {
 			factor = downloadSleepFactor
@@ -132,19 +108,18 @@ func (l *loader) loadRemaining(ctx context.Context) error {
 	return nil
 }
 
-func (r loadStep) loadPages(ctx context.Context) (hasDownloaded bool, _ error) {
+func (r fileRange) loadPages(ctx context.Context) (hasDownloaded bool, _ error) {
 	transfers, transferContext := errgroup.WithContext(ctx)
 	transfers.SetLimit(loaderConcurrency)
 	var downloadedSize atomic.Int64
-	for _, transfer := range r.transfers {
-		if transferContext.Err() != nil || r.file.IsRemoved() {
-			break
-		}
+	for start := r.start; start < r.end && transferContext.Err() == nil && !r.file.IsRemoved(); {
+		first, end := start, min(r.end, (start/pagefile.MaxTransferSize+1)*pagefile.MaxTransferSize)
 		transfers.Go(func() error {
-			size, err := r.file.VerifyRange(transfer.start, transfer.end)
+			size, err := r.file.VerifyRange(first, end)
 			downloadedSize.Add(size)
 			return err
 		})
+		start = end
 	}
 	if err := cmp.Or(transfers.Wait(), ctx.Err()); err != nil {
 		return false, err
