@@ -86,6 +86,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Refusals as ordered records](refusal-records.md)
 - [One rule for payment IDs](identifiers.md)
 - [An ID index for a billion payments](id-index.md)
+- [The cost of a gateway's indexes](index-cost.md)
 - [Several gateways for one member](gateway-failover.md)
 - [Checkpoints of a gateway's indexes](gateway-checkpoints.md)
 - [What a gateway deletes and trusts](gateway-files.md)
