@@ -74,3 +74,18 @@ moment of rejoining.
 all connected after 20 s; 9% of the connections were made twice. Once connected they used 7.9 cores in all,
 2.6% of a core and 50 MB each. The idle cost per process equals that at 31, because the tick grows with
 the cluster.
+
+## The cost of BBR for votes
+
+BBR paces every socket, so it was suspected of costing CPU time and of delaying votes. Two builds that differ only in the
+name that `selectBBR` passes to the kernel ran alternately: 7 replicas and the generator on 4 cores of a shared machine,
+over loopback and on tmpfs, with 10,000 accounts and `viewsync bench --rate 10000 --duration 4s`. Every answer was correct.
+
+| Congestion control | CPU time of all replicas, s | p50, ms | p99, ms |
+|---|---|---|---|
+| BBR | 5.81, 5.20, 5.76 | 4.9, 4.2, 4.6 | 10.4, 8.7, 8.9 |
+| CUBIC | 6.30, 6.15, 6.05 | 5.4, 5.1, 4.8 | 14.4, 12.6, 7.8 |
+
+These runs show no cost, so BBR stays. They do not settle the question. The host's default was BBR, so the CUBIC sockets
+began with it and may have kept their pacing. Pacing also matters most on a long round trip, which was not measured.
+The latencies are those of requests, not of single votes.
