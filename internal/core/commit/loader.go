@@ -2,21 +2,12 @@ package commit
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 
 	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
-)
-
-const (
-	// maxReplayedCheckpoints bounds the replay at start. A longer one means that snapshots were damaged,
-	// and a transfer from peers is then quicker.
-	maxReplayedCheckpoints = 4
-	// replayTaskWeight is the weight of the blocks that one task replays.
-	replayTaskWeight = 1 << 20
 )
 
 // LoadConfig describes the start of a pipeline.
@@ -37,9 +28,7 @@ type loader struct {
 	LoadConfig
 	notifyExecuted func(*protocol.FullBlock, protocol.BlockResults, []protocol.Reply, bool)
 
-	base            *protocol.Manifest
-	checkpointCount int
-	isAtEnd         bool
+	base *protocol.Manifest
 	// damage and writes are the output of the last task.
 	damage []error
 	writes []func(*storage.Store)
@@ -48,13 +37,18 @@ type loader struct {
 // Load loads the state off the loop, then moves the tip of the chain to it and starts committing.
 func (p *Pipeline) Load(config LoadConfig) {
 	l := &loader{LoadConfig: config, notifyExecuted: p.config.OnExecuted}
-	p.runLoadTask(l, l.loadSnapshot)
+	p.runLoaderTask(l, l.loadSnapshot, func(tip *protocol.Manifest, state State) {
+		p.continueReplay(l, newLogReader(p.config.Runtime, config.Store, config.Epochs, state.Sequence+1), tip, state)
+	})
 }
 
-func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
-	p.runLoaderTask(l, task, func(tip *protocol.Manifest, state State) {
-		if !l.isAtEnd && !l.ShouldStopReplay() {
-			p.runLoadTask(l, l.replayBlocks)
+// continueReplay applies the next span of reader to state, or ends the load at tip.
+func (p *Pipeline) continueReplay(l *loader, reader *logReader, tip *protocol.Manifest, state State) {
+	reader.takeSpan(func(span []storedBlock) {
+		if len(span) > 0 && !l.ShouldStopReplay() {
+			p.runLoaderTask(l, func(machine *Machine) error { return l.replayBlocks(machine, span) }, func(tip *protocol.Manifest, state State) {
+				p.continueReplay(l, reader, tip, state)
+			})
 			return
 		}
 		p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
@@ -117,44 +111,30 @@ func (l *loader) loadSnapshot(machine *Machine) (err error) {
 	return nil
 }
 
-// replayBlocks applies the next stored blocks, up to the first that is missing or damaged.
-func (l *loader) replayBlocks(machine *Machine) error {
+func (l *loader) replayBlocks(machine *Machine, span []storedBlock) error {
 	l.damage, l.writes = nil, nil
-	for weight := 0; weight < replayTaskWeight; {
-		sequence := machine.Block().Sequence + 1
-		block, err := l.Store.ReadBlock(sequence)
-		if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) || l.checkpointCount == maxReplayedCheckpoints {
-			l.isAtEnd = true
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", sequence, err)
-		}
-		if err := l.replayBlock(machine, block); err != nil {
+	for _, stored := range span {
+		if err := l.replayBlock(machine, stored); err != nil {
 			return err
-		}
-		// The interval may differ by epoch. The block's epoch is unknown if its proof is damaged.
-		committee := cmp.Or(l.Epochs.GetCommittee(block.Block.Epoch), l.Epochs.Latest())
-		if weight += getQueueWeight(block.Block); committee.IsCheckpoint(block.Block) {
-			l.checkpointCount++
 		}
 	}
 	return nil
 }
 
-// replayBlock applies block. It replaces results that are missing, or that a diverged process stored.
-func (l *loader) replayBlock(machine *Machine, block *protocol.FullBlock) error {
+// replayBlock applies stored. It replaces results that are missing, or that a diverged process stored.
+func (l *loader) replayBlock(machine *Machine, stored storedBlock) error {
+	block := stored.block
 	sequence := block.Block.Sequence
 	results, replies, err := machine.ApplyBlock(block)
 	if err != nil {
 		return fmt.Errorf("replay block %d: %w", sequence, err)
 	}
 	l.notifyExecuted(block, results, replies, false)
-	switch stored, err := l.Store.ReadResults(sequence); {
-	case errors.Is(err, storage.ErrPruned):
-	case err != nil:
+	switch {
+	case errors.Is(stored.resultsError, storage.ErrPruned):
+	case stored.resultsError != nil:
 		l.writes = append(l.writes, func(store *storage.Store) { store.AppendResults(sequence, results) })
-	case stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data):
+	case stored.results.PreviousChain != results.PreviousChain || !bytes.Equal(stored.results.Data, results.Data):
 		l.writes = append(l.writes, func(store *storage.Store) { store.AppendHistory(block, results) })
 	}
 	return nil
@@ -164,10 +144,10 @@ func (l *loader) replayBlock(machine *Machine, block *protocol.FullBlock) error 
 // and calls done. The pipeline must not be paused. A snapshot that is installed meanwhile takes precedence.
 func (p *Pipeline) ReplayBlocks(store *storage.Store, blocks []*protocol.FullBlock, done func()) {
 	p.phase = phaseReplaying
-	l := &loader{LoadConfig: LoadConfig{Store: store}, notifyExecuted: p.config.OnExecuted}
+	l := &loader{notifyExecuted: p.config.OnExecuted}
 	p.runLoaderTask(l, func(machine *Machine) error {
 		for _, block := range blocks {
-			if err := l.replayBlock(machine, block); err != nil {
+			if err := l.replayBlock(machine, readStoredResults(store, block)); err != nil {
 				return err
 			}
 		}
