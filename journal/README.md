@@ -91,6 +91,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Checkpoints of a gateway's indexes](gateway-checkpoints.md)
 - [What a gateway deletes and trusts](gateway-files.md)
 - [A gateway after an outage](gateway-overload.md)
+- [Single payments in groups](single-calls-in-groups.md)
 - [The cost and limits of the dispatcher](gateway-dispatch.md)
 - [A response counts only if a gateway wrote it](gateway-responses.md)
 - [Single HTTP payments](http-payments.md)
