@@ -72,3 +72,28 @@ func (transfer *Transfer) ClearPrivateFields() {
 		transfer.InstructionID = ""
 	}
 }
+
+// OpenTransfer returns the encoded transfer or cancellation data without its envelope, or data if opener cannot open one.
+func OpenTransfer(data []byte, opener Opener) []byte {
+	instruction := instructionPool.Get().(*Instruction)
+	defer instructionPool.Put(instruction)
+	hasEnvelope := instruction.Decode(data) == nil && instruction.Envelope.State == EnvelopeSealed
+	if !hasEnvelope || opener.OpenEnvelope(data, instruction) != nil || instruction.Envelope.State != EnvelopeAbsent {
+		return data
+	}
+	// In the layout of AppendTransfer, a repeat has equal bytes.
+	buffer := make([]byte, 0, len(data))
+	if instruction.ExpiresAt != 0 || len(instruction.details) > 0 {
+		return instruction.AppendCompact(buffer)
+	}
+	return append(instruction.appendVersion2Fields(instruction.appendPrefixes(buffer)), instruction.Reference...)
+}
+
+// GetPublicContent returns bytes that identify an encoded transfer by the fields that an envelope would not hold.
+func GetPublicContent(data []byte) []byte {
+	var instruction Instruction
+	if instruction.Decode(data) != nil || !instruction.NeedsEnvelope() {
+		return data
+	}
+	return instruction.appendCompactFields(instruction.appendPrefixes(nil), compactHasEnvelope)
+}

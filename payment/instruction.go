@@ -25,11 +25,15 @@
 //	refusal         kind, the fields of a Refusal
 //	find liquidity  kind, funding or defunding
 //	query liquidity kind, sequence (8 bytes)
+//	hand over key   kind, client key (2 bytes), sealed secret (48 bytes)
+//	query handovers kind
+//	query owners    kind, each account ID after a line feed
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
 package payment
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -64,6 +68,9 @@ const (
 	KindRefusal
 	KindFindLiquidity
 	KindQueryLiquidity
+	KindHandOverKey
+	KindQueryHandovers
+	KindQueryOwners
 )
 
 // IsRecordable reports whether an instruction of this kind is a Record if its result satisfies IsRecorded.
@@ -158,7 +165,7 @@ type Fields struct {
 	Kind Kind
 	// Version is the protocol version that introduced the layout.
 	Version uint8
-	// Key is the argument of KindReadKey.
+	// Key is the argument of KindReadKey or KindHandOverKey.
 	Key uint16
 	// Member is the argument of KindReadPredecessor.
 	Member uint16
@@ -252,6 +259,10 @@ func (instruction *Instruction) Decode(data []byte) error {
 		version, isValid = CancellationVersion, instruction.decodeAnyPurpose(data[1:]) && instruction.Purpose.IsLiquidity()
 	case kind == KindQueryLiquidity && len(data) == 9:
 		instruction.Sequence, version, isValid = binary.LittleEndian.Uint64(data[1:]), CancellationVersion, true
+	case kind == KindHandOverKey && len(data) == 3+len(SealedSecret{}):
+		instruction.Key, version, isValid = binary.LittleEndian.Uint16(data[1:]), CompactVersion, true
+	case kind == KindQueryHandovers && len(data) == 1, kind == KindQueryOwners && bytes.Count(data, []byte("\n")) <= MaxOwnerQueryAccounts:
+		version, isValid = CompactVersion, true
 	case kind == KindFindDay && len(data) == 9:
 		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true
 	case (kind == KindReadPartition || kind == KindReadDay || kind == KindQueryDay) && len(data) == 3:

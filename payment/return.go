@@ -75,3 +75,11 @@ func (r *Return) Validate() error {
 	anyOriginal := SettledPayment{Sequence: 1, Transfer: Transfer{ID: "-", Debtor: "-", Creditor: "-", Amount: 1}}
 	return cmp.Or(r.NewVersion2Transfer(&anyOriginal).Validate(), r.Original.Validate())
 }
+
+// GetPublicDigest is GetDigest without the references, so that no guess of one can be tested against it.
+func (r *Return) GetPublicDigest() string {
+	public := *r
+	public.Reference = ""
+	public.Original.Reference = ""
+	return public.GetDigest()
+}

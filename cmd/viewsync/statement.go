@@ -79,6 +79,7 @@ func writeAuditedStatement(command *cobra.Command, directory *config.Directory, 
 	if isArchiveOnly {
 		source.Verify = (*audit.Replica).VerifyArchive
 	}
+	request.Opener = newOfflineKeyring(command.Context(), directory, *replica, source.Verify)
 	return source.WriteStatement(command.Context(), command.OutOrStdout(), request)
 }
 
@@ -100,6 +101,7 @@ func writeReplicaStatement(ctx context.Context, output io.Writer, directory *con
 	if err != nil {
 		return err
 	}
+	request.Opener = newOnlineKeyring(ctx, directory, reader, timeout)
 	source := statement.Source{Reader: reader, Index: statement.NewIndex(directory), Timeout: timeout}
 	return source.WriteStatement(ctx, output, request, head)
 }

@@ -24,7 +24,9 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/gateway/returns"
+	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -70,6 +72,8 @@ type Gateway struct {
 	statements    *statement.Source
 	incoming      *incomingindex.Index
 	returns       *returns.Resolver
+	keyring       *envelope.Keyring
+	sealer        *sealing.Sealer
 
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
@@ -122,8 +126,10 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	if err != nil {
 		return err
 	}
+	g.createSealer(rules.HasRealisticAccounts)
 	g.createIndexes(identity, committee.Version, limits)
 	g.elector = election.New(election.Config{
+		Sealer: g.sealer, Opener: g.keyring,
 		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outgoingindex.Option{
@@ -135,7 +141,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		Reader: g.reader, NewOwnReader: g.newOwnReader, GenesisVersion: committee.Version, DeclaredIDs: directory.Settings.Gateway.UncleanLiquidityIDs,
 	})
 	g.server, err = httpserver.Listen(httpserver.Config{
-		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,
+		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
 		UncleanLiquidity: uncleanLiquidity,
@@ -154,6 +160,7 @@ func (g *Gateway) createIndexes(identity outgoingindex.Identity, genesisVersion 
 	path := g.directory.GetGatewayPath()
 	g.statements = &statement.Source{Reader: g.reader, Index: statement.NewWritableIndex(g.directory, g.health), Timeout: httpserver.MaxStallTime}
 	g.incoming = incomingindex.New(incomingindex.Config{
+		Opener:    g.keyring,
 		Directory: filepath.Join(path, "incoming"), Identity: identity, Reader: g.reader, MaxOpenFiles: max(limits.OutboxFiles/8, 1),
 		IsDeferred: g.directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: g.statements.Index, GetKey: g.client.GetPrivateKey,
 		Source: g.checkpoints, FindSnapshot: g.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: g.isOutboxLoadingFilters,
@@ -179,6 +186,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.checkpoints.Run(ctx) },
 		func() { g.statements.FillIndex(ctx, g.newOwnReader()) },
 		func() { g.watchOrdering(ctx) },
+		func() { g.sealer.WatchOwners(ctx) },
 	}
 }
 

@@ -115,6 +115,8 @@ func (c *completer) applyReply(request *sentRequest) error {
 		}
 	}
 	c.latestSequence.Store(reply.Sequence)
+	c.latestBlockTime.Store(blockTime)
+	request.separateMisaddressed()
 	return nil
 }
 

@@ -31,6 +31,8 @@ type sentRequest struct {
 	operations []*operation
 	// instructions holds what was signed for each of operations.
 	instructions [][]byte
+	// misaddressed holds the operations that need a new envelope. They stay in flight.
+	misaddressed []*operation
 }
 
 // dispatcher moves the operations of one term from its queue through its session to the completer.
@@ -43,6 +45,8 @@ type dispatcher struct {
 	completed <-chan *sentRequest
 	// requestCount and operationCount describe what is in flight.
 	requestCount, operationCount int
+	// misaddressed holds the sentRequest.misaddressed that have not been sent again.
+	misaddressed [][]*operation
 }
 
 // Run signs the term's operations with session, which has made the claim. A signal on changes causes an ordered read of the
@@ -111,6 +115,12 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	}
 	var groups [][]*operation
 	var requests [][][]byte
+	for _, operations := range d.misaddressed {
+		d.config.Sealer.InvalidateOwners(operations[0].record.Sequence)
+		groups = append(groups, operations)
+		requests = append(requests, d.listInstructions(operations))
+	}
+	d.misaddressed = nil
 	for d.hasWindow() {
 		var operations []*operation
 		operations, hasPartial = d.queue.takeRequest(allowsPartial)
@@ -131,9 +141,12 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	if len(requests) == 0 {
 		return hasPartial, nil
 	}
+	if err := d.sealRequests(requests); err != nil {
+		return false, err
+	}
 	calls, err := d.session.Load().TrySendAll(requests)
 	for index, call := range calls {
-		d.sent <- &sentRequest{call, groups[index], requests[index]}
+		d.sent <- &sentRequest{call: call, operations: groups[index], instructions: requests[index]}
 	}
 	return hasPartial, err
 }
@@ -148,7 +161,11 @@ func (d *dispatcher) hasWindow() bool {
 
 // retireRequest lets the operations proceed that depend on those of request, whose records are in the outbox.
 func (d *dispatcher) retireRequest(request *sentRequest) {
-	d.requestCount--
+	if len(request.misaddressed) > 0 {
+		d.misaddressed = append(d.misaddressed, request.misaddressed)
+	} else {
+		d.requestCount--
+	}
 	d.operationCount -= len(request.operations)
 	for _, executed := range request.operations {
 		if !executed.mayExecute() {

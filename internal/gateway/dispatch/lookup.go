@@ -134,6 +134,7 @@ func (t *Term) waitForHolders(ctx context.Context, subjects []payment.Subject, i
 				return nil, ErrPending
 			}
 		}
+		holders[index] = t.config.Reads.openRecord(holders[index])
 	}
 	return holders, nil
 }

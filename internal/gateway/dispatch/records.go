@@ -12,10 +12,11 @@ const maxRefusalSize = 256
 
 // getMaxSize bounds what is signed for the operation. Only the dispatcher calls it.
 func (o *operation) getMaxSize() int {
+	size := len(o.data) + int(o.envelopeOverhead)
 	if o.group.mayRecordRefusal(o) {
-		return max(len(o.data), maxRefusalSize)
+		return max(size, maxRefusalSize)
 	}
-	return len(o.data)
+	return size
 }
 
 // encodeRefusal replaces a future date, which the ledger would refuse, by the current business day.

@@ -62,7 +62,12 @@ type Row struct {
 	refusal payment.Reason
 	// returnDigest is payment.Return.GetDigest of a return, and otherwise empty.
 	returnDigest string
+	// publicDigest is payment.Return.GetPublicDigest. A return from a standby of v0.4.0 has returnDigest instead.
+	publicDigest string
 	returnTerms  *returnTerms
+	hasDeadline  bool
+	// envelopeOverhead bounds what signing adds to data.
+	envelopeOverhead uint16
 	// NumberRows sets number, which counts from 1, and hasSuccessor.
 	number       int32
 	hasSuccessor bool
@@ -78,11 +83,14 @@ func NewRow(data []byte) Row {
 		return row
 	}
 	row.subjects = []payment.Subject{{Kind: payment.SubjectPaymentID, Text: string(decoded.ID)}}
+	row.hasDeadline = decoded.ExpiresAt != 0
+	row.envelopeOverhead = uint16(decoded.GetMaxEnvelopeOverhead())
 	if len(decoded.UETR) > 0 {
 		row.subjects = append(row.subjects, payment.Subject{Kind: payment.SubjectUETR, Text: string(decoded.UETR)})
 	}
 	if decoded.Purpose == payment.PurposeReturn {
 		row.returnDigest = string(decoded.InstructionID)
+		row.publicDigest = row.returnDigest
 		row.returnTerms = getReturnTerms(decoded)
 	}
 	return row
@@ -97,6 +105,14 @@ func NewRows(instructions ...[]byte) []Row {
 	return rows
 }
 
+// NewResolvedReturn returns the row of a return that pays back original.
+func NewResolvedReturn(request *payment.Return, original *payment.SettledPayment) Row {
+	instruction, _ := payment.AppendTransfer(nil, request.NewTransfer(original)) // Both the return and its original are valid.
+	row := NewRow(instruction)
+	row.publicDigest = request.GetPublicDigest()
+	return row
+}
+
 // NewUnresolvedReturn returns the row of a return that has no instruction. It may be submitted only if refusal is not
 // ReasonNone, and then records that refusal.
 func NewUnresolvedReturn(request *payment.Return, refusal payment.Reason) Row {
@@ -106,14 +122,15 @@ func NewUnresolvedReturn(request *payment.Return, refusal payment.Reason) Row {
 		kind:         payment.KindTransfer,
 		refusal:      refusal,
 		returnDigest: request.GetDigest(),
+		publicDigest: request.GetPublicDigest(),
 	}
 }
 
-// getDigest identifies the content of a transfer. All attempts of a return have the same, whatever original they resolve.
+// getDigest identifies the public content of a transfer. All attempts of a return have the same, whatever original they resolve.
 func (r *Row) getDigest() payment.RequestDigest {
-	content := r.data
+	content := payment.GetPublicContent(r.data)
 	if r.returnDigest != "" {
-		content = []byte(r.returnDigest)
+		content = []byte(r.publicDigest)
 	}
 	digest := sha256.Sum256(content)
 	return payment.RequestDigest(digest[:])

@@ -32,6 +32,7 @@ const StallThreshold = time.Second
 type Config struct {
 	Outbox *outgoingindex.Outbox
 	Reads  *ReadMonitor
+	Sealer Sealer
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// GetVersion returns a protocol version that the cluster has reached.
@@ -64,10 +65,14 @@ type Term struct {
 	generation atomic.Uint64
 	// latestSequence is the latest block that has executed a request of the term. It is raised before a commit.
 	latestSequence atomic.Uint64
+	// latestBlockTime is the time of that block, in Unix nanoseconds.
+	latestBlockTime atomic.Int64
 	// calendar is replaced before the outbox drops a partition.
 	calendar atomic.Pointer[calendar]
 	// replyWait and outboxWait time the completer's waits for the cluster and for the disk.
 	replyWait, outboxWait wait.Stopwatch
+	// sealWait times Sealer.SealRequests.
+	sealWait wait.Stopwatch
 }
 
 // NewTerm returns a term whose requests wait for Start. It ends with ctx at the latest.
@@ -150,7 +155,7 @@ func (t *Term) checkReadWait() error {
 // CheckProgress returns why a payment would wait now, or nil.
 func (t *Term) CheckProgress() error {
 	err := cmp.Or(t.CheckOutboxWait(), t.checkReadWait())
-	if err == nil && t.replyWait.HasExceeded(StallThreshold) {
+	if err == nil && (t.replyWait.HasExceeded(StallThreshold) || t.sealWait.HasExceeded(StallThreshold)) {
 		return errors.New("too few replicas have replied to the gateway's oldest request")
 	}
 	return err
@@ -164,7 +169,7 @@ func (t *Term) GetLongestWait() time.Duration {
 	if !wait.IsClosed(t.ready) {
 		return t.GetAge()
 	}
-	return max(t.replyWait.GetElapsed(), t.outboxWait.GetElapsed(), t.config.Reads.GetLongestWait())
+	return max(t.replyWait.GetElapsed(), t.sealWait.GetElapsed(), t.outboxWait.GetElapsed(), t.config.Reads.GetLongestWait())
 }
 
 // handleReadError ends the term if a read of the outbox has failed, and returns the error for the request.

@@ -37,7 +37,7 @@ func startTerm(t *testing.T, settled []Row, options ...outgoingindex.Option) *Te
 		})
 	}
 	require.NoError(t, outbox.Commit(records, outgoingindex.Progress{}))
-	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor()})
+	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor(payment.NoKeys{})})
 	term.Start(&reconcile.State{Sequence: 1}, Floor{})
 	return term
 }

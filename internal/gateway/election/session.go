@@ -271,7 +271,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	floor := c.inheritFloor(previous)
 	sealed := c.secrets.sealAnnouncement(formatAnnouncement(c.config.URL, floor))
 	own := &ownTerm{
-		Term:       dispatch.NewTerm(ctx, dispatch.Config{Outbox: c.outbox, Reads: c.reads, DayLength: c.config.DayLength, GetVersion: c.getVersion}),
+		Term:       dispatch.NewTerm(ctx, dispatch.Config{Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, DayLength: c.config.DayLength, GetVersion: c.getVersion}),
 		credential: c.secrets.authenticate(sealed),
 	}
 	c.updateState(func() { c.term = own })

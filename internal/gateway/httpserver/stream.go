@@ -118,7 +118,7 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
 		return nil, nil
 	}
-	return api.DecodeEntry(entry, s.Currency)
+	return api.DecodeEntry(entry, s.Currency, s.Keyring)
 }
 
 func (s *Server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {

@@ -272,6 +272,9 @@ func (e *execution) readBlockOriginals(
 		summary := positionSummary{day: day, creditorMember: payment.NoMember}
 		if offset := uint64(positions[index].Index); offset < uint64(len(entries)) {
 			if settled := incomingindex.DecodeSettled(&entries[offset], day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
+				if err := settled.OpenEnvelope(e.Incoming.Opener); err != nil {
+					return err
+				}
 				originals[index].Payment, summary.creditorMember = settled, settled.CreditorMember
 			}
 		}

@@ -22,13 +22,18 @@ func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (resul
 }
 
 // DecodeEntry returns the payment in entry, or nil unless DecodeTransfer reports one.
-func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+func DecodeEntry(entry *query.Entry, currency payment.Currency, opener payment.Opener) (*OrderedPayment, error) {
 	var instruction payment.Instruction
 	result, isPayment, err := DecodeTransfer(entry, &instruction)
 	if !isPayment {
 		return nil, err
 	}
-	return NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil
+	if err := opener.OpenEnvelope(entry.Instruction, &instruction); err != nil {
+		return nil, err
+	}
+	ordered := NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency)
+	ordered.Envelope = instruction.Envelope.State.String()
+	return ordered, nil
 }
 
 // NewOrderedPayment returns the JSON form of transfer and result, which were decoded from entry.

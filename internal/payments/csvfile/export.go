@@ -29,7 +29,7 @@ var exportColumns = slices.Concat(
 	[]column{{name: "member"}, {name: "sequence"}, {name: "index"}, {name: "checksum"}},
 	[]column{
 		{name: "status", isOptional: true}, {name: "reason", isOptional: true}, {name: "time", isOptional: true},
-		{name: "debtor_member", isOptional: true}, {name: "creditor_member", isOptional: true},
+		{name: "debtor_member", isOptional: true}, {name: "creditor_member", isOptional: true}, {name: "envelope", isOptional: true},
 	},
 )
 
@@ -53,6 +53,9 @@ func ComputeExportChecksum(clusterID protocol.Hash, member int, position api.Pos
 		transfer.ID, transfer.Debtor, transfer.Creditor, transfer.Reference, transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID,
 	} {
 		content = protocol.AppendItem(content, []byte(text))
+	}
+	if transfer.ExpiresAt != 0 {
+		content = binary.AppendVarint(content, int64(transfer.ExpiresAt))
 	}
 	return checksumPrefix + strconv.FormatUint(xxhash.Sum64(content), 16)
 }

@@ -21,6 +21,8 @@ func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Req
 		return payment.AppendResult(buffer, ledger.state.executeClaim(request, instruction.Generation))
 	case instruction.Kind == payment.KindCommitCheckpoint:
 		return payment.AppendResult(buffer, ledger.state.commitCheckpoint(request.Member, request.Instructions[index]))
+	case instruction.Kind == payment.KindHandOverKey:
+		return payment.AppendResult(buffer, ledger.state.handOverKey(&request.Context, instruction.Key, payment.GetSealedSecret(request.Instructions[index])))
 	case instruction.Kind == payment.KindSetStatus:
 		return payment.AppendResult(buffer, ledger.executeSetStatus(request, instruction))
 	case !instruction.Kind.IsRecordable() || instruction.Version == 1:
@@ -187,6 +189,12 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	_ = instruction.Decode(query) // A malformed instruction has no Kind.
 	if instruction.Kind == payment.KindQueryLiquidity {
 		return ledger.state.queryLiquidity(caller.Member, instruction.Sequence), nil
+	}
+	if instruction.Kind == payment.KindQueryHandovers && ledger.state.version >= versionEnvelopes {
+		return ledger.state.queryHandovers(caller.Member), nil
+	}
+	if instruction.Kind == payment.KindQueryOwners && ledger.state.version >= versionEnvelopes {
+		return ledger.queryOwners(query), nil
 	}
 	if instruction.Kind == payment.KindQueryDay {
 		return ledger.state.queryDay(instruction.Date), nil

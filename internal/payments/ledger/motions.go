@@ -117,12 +117,15 @@ func (ledger *Ledger) planBankCode(_ int, arguments []string) (plan, error) {
 	const format = "Move bank code %s from %s to %s. Existing accounts keep their owner."
 	if arguments[1] == "none" {
 		return plan{fmt.Sprintf(format, code, current, "no member"), func() {
-			ledger.updateDirectory(func(d *directorySource) { delete(d.bankCodeOwners, code) })
+			ledger.updateDirectory(func(d *directorySource) { d.releaseBankCode(code, ledger.state.isTrial) })
 		}}, nil
 	}
 	member, err := ledger.parseActiveMember(arguments[1])
 	return plan{fmt.Sprintf(format, code, current, fmt.Sprint("member ", member)), func() {
-		ledger.updateDirectory(func(d *directorySource) { d.bankCodeOwners[code] = member })
+		ledger.updateDirectory(func(d *directorySource) {
+			d.releaseBankCode(code, ledger.state.isTrial)
+			d.bankCodeOwners[code] = member
+		})
 	}}, err
 }
 

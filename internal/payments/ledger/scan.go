@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"mirova.example/viewsync/payment"
 )
@@ -12,6 +13,9 @@ const SeveralOwners = -1
 // accountScan is what the IDs of existing accounts imply for version 2.
 type accountScan struct {
 	bankCodeOwners map[string]int
+	// sharedBankCodes lists, in ascending order, the codes under which another member than the assigned one may have an
+	// account. It is valid from versionEnvelopes on.
+	sharedBankCodes []string
 	// unnormalized lists the accounts whose ID is another spelling of an IBAN, in ascending order.
 	unnormalized []int
 }
@@ -30,6 +34,13 @@ func (t *table) scanAccounts(declaredBankCodes map[string]int) accountScan {
 			scan.addOwner(code, owner) // The order does not matter.
 		}
 	}
+	for code, owner := range scan.bankCodeOwners {
+		declaredOwner, isDeclared := declaredBankCodes[code]
+		if owner == SeveralOwners || isDeclared && declaredOwner != owner {
+			scan.sharedBankCodes = append(scan.sharedBankCodes, code)
+		}
+	}
+	slices.Sort(scan.sharedBankCodes)
 	maps.Copy(scan.bankCodeOwners, declaredBankCodes)
 	return scan
 }

@@ -23,6 +23,7 @@ type state struct {
 	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
 	version     int
 	statusOrder statusOrder
+	handovers   []payment.KeyHandover
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 
@@ -76,7 +77,12 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		}
 		ledger.state.setClock(clock)
 	} else {
-		ledger.updateDirectory(updateMembers)
+		ledger.updateDirectory(func(d *directorySource) {
+			updateMembers(d)
+			if ledger.state.version < versionEnvelopes && epoch.Version >= versionEnvelopes {
+				d.findSharedBankCodes(&ledger.table)
+			}
+		})
 	}
 	s := ledger.state
 	s.invalidateOpenDay()

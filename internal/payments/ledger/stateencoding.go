@@ -27,7 +27,7 @@ import (
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
-//	from version 5, the version (1 byte)
+//	from version 5, the version (1 byte), the list of payment.KeyHandover, and the shared bank codes as a list of bytes with spaces between them
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -89,6 +89,9 @@ func (s *state) encode(balancePageCount int) []byte {
 	}
 	if s.version >= versionStoredVersion {
 		buffer = append(buffer, uint8(s.version))
+	}
+	if s.version >= versionEnvelopes {
+		buffer = s.appendEnvelopeState(buffer)
 	}
 	s.encodedSize = len(buffer)
 	return buffer
@@ -233,6 +236,9 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeDays(s)
 	d.decodeLiquidity(&s.liquidity)
 	d.decodeVersionedSections(s)
+	if s.version >= versionEnvelopes {
+		d.decodeEnvelopeState(s, &scan)
+	}
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

@@ -42,6 +42,8 @@ const (
 	// versionCancellations adds every instruction whose Version is 5: cancellations, refusal records, payment.KindFindLiquidity,
 	// and compact transfers with their deadlines and envelopes.
 	versionCancellations = payment.CancellationVersion
+	// versionEnvelopes stores the handovers of keys and the shared bank codes.
+	versionEnvelopes = payment.CompactVersion
 )
 
 // versionMigrations holds what must happen to the state, once, when a version activates.

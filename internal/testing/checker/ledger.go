@@ -61,6 +61,7 @@ type sequentialLedger struct {
 	keys          map[protocol.KeyID]*ledgerKey
 
 	instruction payment.Instruction
+	handovers   map[[2]protocol.KeyID]string
 	output      *LedgerState
 }
 
@@ -86,7 +87,7 @@ func (c *ledgerCall) getMember() int { return int(c.committee.ClientKeys[c.key].
 func newSequentialLedger(generator payment.AccountGenerator, accountCount int, rules LedgerRules) *sequentialLedger {
 	l := &sequentialLedger{
 		rules: rules, generator: generator, generatedCount: accountCount, balances: make([]int64, accountCount),
-		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
+		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{}, handovers: map[[2]protocol.KeyID]string{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{}, liquidityByAgent: map[int][]settledLiquidity{},
 		statuses: map[int]payment.AccountStatus{}, statusSequences: map[int]uint64{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
 	}
@@ -120,6 +121,9 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	case instruction.Kind == payment.KindFindLiquidity:
 		result = l.findLiquidity(call)
 	case instruction.Kind == payment.KindQueryDay || instruction.Kind == payment.KindQueryLiquidity:
+	case instruction.Kind == payment.KindQueryHandovers || instruction.Kind == payment.KindQueryOwners:
+	case instruction.Kind == payment.KindHandOverKey:
+		result.Reason = l.handOverKey(call, data)
 	case instruction.Version == 4 && (call.committee.Version < protocol.Version4 || instruction.Sequence >= call.sequence):
 	case instruction.Kind == payment.KindReadVersion:
 		result = payment.Result{Generation: uint64(call.committee.Version)}

@@ -21,7 +21,7 @@ import (
 
 var paymentColumns = []string{
 	"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time", "debtor_member", "creditor_member", "reference", "purpose",
-	"date", "uetr", "end_to_end_id", "instruction_id", "transaction_id", "expected_creditor_member", "checksum",
+	"date", "uetr", "end_to_end_id", "instruction_id", "transaction_id", "expected_creditor_member", "checksum", "expires_at", "envelope",
 }
 
 // Selection names the blocks First through Last that belong to the business day Date. A zero field excludes no block.
@@ -103,16 +103,19 @@ func (e *Exporter) formatPage(blocks []protocol.ExecutedBlock) ([]byte, error) {
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
 	rows := csvfile.NewWriter(buffer)
-	err = cmp.Or(writePayments(rows, entries, e.Currency, e.Reader.GetEpochs().Latest().ClusterID), rows.Flush())
+	err = cmp.Or(writePayments(rows, entries, e.Currency, e.Reader.GetEpochs().Latest().ClusterID, e.Opener), rows.Flush())
 	return buffer.Bytes(), err
 }
 
-func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash) error {
+func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash, opener payment.Opener) error {
 	var instruction payment.Instruction
 	for index := range entries {
 		entry := &entries[index]
 		result, isPayment, err := api.DecodeTransfer(entry, &instruction)
-		if isPayment {
+		if isPayment && instruction.Envelope.State == payment.EnvelopeSealed {
+			err = opener.OpenEnvelope(entry.Instruction, &instruction)
+		}
+		if isPayment && err == nil {
 			if result.Reason != payment.ReasonNone {
 				result.CreditorMember = payment.NoMember
 			}
@@ -129,7 +132,8 @@ func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment
 				transfer.ID, transfer.Debtor, transfer.Creditor, currency.FormatAmount(transfer.Amount), result.Reason.Status(), result.Reason.String(),
 				paymentfile.FormatTime(entry.Time.ToTime()), paymentfile.FormatMember(debtorMember), paymentfile.FormatMember(creditorMember),
 				transfer.Reference, transfer.Purpose.String(),
-				transfer.Date.String(), transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID, expectedMember, checksum)
+				transfer.Date.String(), transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID, expectedMember, checksum,
+				transfer.ExpiresAt.String(), instruction.Envelope.State.String())
 		}
 		if err != nil {
 			return err
