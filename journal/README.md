@@ -116,6 +116,8 @@ Each page records one design decision: the problem, the options with their numbe
 - [Baseline](baseline.md)
 - [Realistic load](realistic-load.md)
 - [Benchmarks that resemble use, and delay without netem](comparative-benchmarks.md)
+- [The cost of the load generator](load-generator-cost.md)
+- [Single payments and the peak on separate machines](separate-machines.md)
 - [Hot paths after protocol version 2](hot-paths.md)
 - [The first release on one machine](first-release-performance.md)
 - [The first release on separate machines](first-release-distributed.md)
