@@ -21,7 +21,7 @@ var sampleDetails = Details{
 var transcodedInstruction Instruction
 
 func appendCompactTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
-	encoded, err := AppendTransfer(make([]byte, 0, 128), transfer)
+	encoded, err := AppendUnsealedTransfer(make([]byte, 0, 128), transfer)
 	if err != nil {
 		return buffer, err
 	}
@@ -211,7 +211,7 @@ func TestCompactCodecDoesNotAllocate(t *testing.T) {
 	for _, transfer := range []Transfer{fullTransfer, instant} {
 		sealed := sealWithNullCipher(t, encodeTransfer(t, transfer))
 		require.Equal(t, testing.AllocsPerRun(10, func() {
-			encoded, _ := AppendTransfer(buffer, transfer)
+			encoded, _ := AppendUnsealedTransfer(buffer, transfer)
 			require.NoError(t, instruction.Decode(sealed))
 			require.NoError(t, instruction.Decode(encoded))
 			instruction.AppendCompact(encoded)
@@ -244,4 +244,9 @@ func requireCanonicalIfTransfer(t *testing.T, data []byte) {
 	if instruction.Decode(data) != nil || instruction.Kind == KindTransfer {
 		requireCanonicalOrMalformed(t, data)
 	}
+}
+
+func TestDetailsAreNeverEncodedForDirectSigning(t *testing.T) {
+	_, err := AppendTransfer(nil, Transfer{ID: "p", Debtor: "a", Creditor: "b", Amount: 1, Details: Details{DebtorAddress: "Paris"}})
+	require.ErrorContains(t, err, "debtor_address is private")
 }

@@ -62,7 +62,12 @@ func (transfer *Transfer) FindCompactField() string {
 	if transfer.ExpiresAt != 0 {
 		return errInvalidDeadline.Field
 	}
-	for index, text := range transfer.ListFields() {
+	return transfer.findDetail()
+}
+
+// findDetail returns the name of the first field that is set, or empty text.
+func (d *Details) findDetail() string {
+	for index, text := range d.ListFields() {
 		if *text != "" {
 			return DetailNames[index]
 		}

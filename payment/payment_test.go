@@ -116,7 +116,7 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 		}
 		transfer := instruction.CopyTransfer()
 		transfer.Debtor = cmp.Or(string(instruction.DebtorSpelling), transfer.Debtor)
-		if encoded, err = AppendTransfer(nil, transfer); instruction.Version == 1 {
+		if encoded, err = AppendUnsealedTransfer(nil, transfer); instruction.Version == 1 {
 			encoded, err = AppendVersion1Transfer(nil, transfer)
 		}
 		if instruction.IsCancellation {

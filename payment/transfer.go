@@ -110,9 +110,19 @@ func (transfer *Transfer) normalizeAndValidate() error {
 	return transfer.validateCompactFields()
 }
 
-// AppendTransfer validates transfer and appends its instruction to buffer. It normalizes both
-// accounts and the UETR. It uses the layout of version 2 unless FindCompactField finds a field, and encrypts nothing.
+// AppendTransfer validates transfer and appends its instruction to buffer. It normalizes both accounts and the UETR. It
+// uses the layout of version 2 unless transfer has a deadline. It encrypts nothing, so every member can read the
+// reference, and it refuses Details.
 func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
+	if name := transfer.findDetail(); name != "" {
+		return buffer, &FieldError{Field: name, Problem: "is private, and only a gateway encrypts it"}
+	}
+	return AppendUnsealedTransfer(buffer, transfer)
+}
+
+// AppendUnsealedTransfer is AppendTransfer that accepts Details. It serves a gateway, which moves them into an envelope
+// before it signs the instruction.
+func AppendUnsealedTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
 	spelling := transfer.Debtor
 	if err := transfer.normalizeAndValidate(); err != nil {
 		return buffer, err

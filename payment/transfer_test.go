@@ -27,7 +27,7 @@ var fullTransfer = Transfer{
 
 func encodeTransfer(t testing.TB, transfer Transfer) []byte {
 	t.Helper()
-	encoded, err := AppendTransfer(nil, transfer)
+	encoded, err := AppendUnsealedTransfer(nil, transfer)
 	require.NoError(t, err)
 	return encoded
 }
