@@ -44,6 +44,10 @@ type Request struct {
 	Index int
 	// Instructions are untrusted bytes: an invalid one gets a result that says so.
 	Instructions [][]byte
+	// Digest identifies the signed request. Unless Header is nil, it is the SHA-256 hash of Header and then of each
+	// instruction after its size (the shortest varint), so it can stand for the instructions in another hash.
+	Digest [32]byte
+	Header []byte
 }
 
 // Application is a deterministic state machine. Its methods are called one at
@@ -114,6 +118,15 @@ type Prefetcher interface {
 	// They come from several upcoming requests and may never be executed, so it
 	// must not change the state. It must neither modify nor retain them.
 	Prefetch(instructions [][]byte)
+}
+
+// Preparer is an optional interface of an Application that decodes and checks instructions on other cores, ahead of
+// Execute. No result or snapshot may depend on whether a request was prepared.
+type Preparer interface {
+	// Prepare receives the next requests of one block, without their Index. Execute is then called with some of these
+	// pointers, in order, and motions may be applied in between. finish is called after that, and must end all work
+	// on requests. The application must not modify them.
+	Prepare(requests []*Request) (finish func())
 }
 
 // ResultWriter collects the results of one request.

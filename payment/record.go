@@ -4,7 +4,7 @@ import "encoding/binary"
 
 // Record is an executed transfer or refusal whose result satisfies IsRecorded. The ledger keeps, for each member
 // and partition, the number of records and the SHA-256 hash of their concatenated encodings in order
-// of execution. A copy of an index with that count and hash is complete and unaltered.
+// of execution. A copy of an index with that count and hash is complete and unaltered. See also RecordGroup.
 type Record struct {
 	Sequence uint64
 	// Index counts the instructions that the block executed before this one.

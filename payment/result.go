@@ -313,6 +313,10 @@ func DecodeResult(data []byte) (Result, error) {
 			copy(result.Digest[:], rest[1:])
 			break
 		}
+		if rest[0] == tagGroup && len(rest) == groupTrailerSize {
+			data = data[:len(data)-groupTrailerSize]
+			break
+		}
 		value, size := cutUvarint(rest[1:])
 		result.setField(rest[0], value)
 		rest = rest[1+size:]

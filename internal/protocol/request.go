@@ -105,6 +105,16 @@ func (r *Request) codeSignature(c *Codec) {
 	}
 }
 
+// AppendHeader appends the bytes that Digest covers before Payload.
+func (r *Request) AppendHeader(buffer []byte) []byte {
+	c, header := Codec{buffer: buffer}, *r
+	header.OmitsSignature = false
+	header.Payload = nil
+	header.codeContent(&c)
+	binary.BigEndian.PutUint32(c.buffer[len(c.buffer)-4:], uint32(len(r.Payload)))
+	return c.buffer
+}
+
 // hashRequestContent hashes the output of codeContent without omitsSignatureFlag.
 func hashRequestContent(content []byte) (digest Hash) {
 	prefix := [kindOffset + 1]byte(content)

@@ -21,6 +21,7 @@ func (o *observer) Execute(request *application.Request, results application.Res
 	o.counter.Execute(request, results)
 	o.request = *request
 	o.request.Instructions = nil
+	o.request.Header = append([]byte(nil), request.Header...)
 }
 
 func (o *observer) BeginEpoch(epoch application.Epoch) { o.epochs = append(o.epochs, epoch) }
@@ -74,8 +75,10 @@ func TestExecutorFollowsTheCommitteeThroughASnapshot(t *testing.T) {
 		replies := current.executeAt(200, newRequest(1, 1, 1, 0, 1), newRequest(1, 1, 2, 0, 2), newOpen(2, 9), newRequest(2, 9, 1, 0, 1))
 		requireEqual(t, replies[0], first)
 	}
+	last := newRequest(2, 9, 1, 0, 1)
 	requireEqual(t, restoredApp.request, application.Request{
 		Context: application.Context{Sequence: 6, Time: time.Unix(200, 0).UTC(), Version: 2, Member: 3, Key: 2}, Session: 9, Index: 2,
+		Digest: last.Digest, Header: last.AppendHeader(nil),
 	})
 	requireEqual(t, restored.saveState(store), f.saveState(store))
 }
@@ -97,4 +100,13 @@ func TestQueryReadsTheLastBlockAndSurvivesAPanic(t *testing.T) {
 	requireEqual(t, fmt.Sprint(string(answer), " in block ", sequence), "q: count 3 for member 2 at 100 in block 2")
 	_, _, err = f.Query(0, []byte("q"))
 	requireEqual(t, fmt.Sprint(err), "client key 0 is retired or unknown")
+}
+
+func TestRequestWithAPaddedVarintHasNoHeader(t *testing.T) {
+	app := &observer{}
+	padded := newRequest(0, 1, 1, 0, 1)
+	padded.Payload = []byte{0x81, 0x00, 'x'}
+	newFixture(t, app).executeAt(100, newOpen(0, 1), padded)
+	requireEqual(t, app.count, 1)
+	requireEqual(t, len(app.request.Header), 0)
 }

@@ -11,14 +11,6 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/memory"
-)
-
-const (
-	// prefetchGroupSize is the number of instructions of small requests whose cache misses overlap.
-	prefetchGroupSize = 32
-	// maxPrefetchSize is the size of the prefetched part of a payload. More would evict its start.
-	maxPrefetchSize = 128 << 10
 )
 
 // Executor holds the replicated state. Its methods are called one at a time, beginning with
@@ -36,12 +28,10 @@ type Executor struct {
 	failureMutex sync.Mutex
 	failure      Failure
 
-	writer  resultWriter
-	request application.Request
-	// The pointers in these buffers are cleared after use, or they would keep old batches in memory.
-	requests     []*protocol.Request
-	instructions [][]byte
-	addresses    []uintptr
+	writer resultWriter
+	window window
+	// requests is cleared after use, or it would keep old batches in memory.
+	requests []*protocol.Request
 }
 
 // state is the replicated state apart from the application's.
@@ -95,13 +85,8 @@ func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []
 	e.writer = newResultWriter(block.Block, len(requests), instructionCount)
 	replies := make([]protocol.Reply, 0, len(requests))
 	for len(requests) > 0 {
-		count := e.prefetchRequests(requests)
-		for _, request := range requests[:count] {
-			replies = append(replies, protocol.Reply{Key: request.Key, Session: request.Session, Number: request.Number, Digest: request.Digest})
-			if !e.executeRequest(request, &replies[len(replies)-1]) {
-				e.writer.skipRequest()
-			}
-		}
+		count := e.countWindowRequests(requests)
+		replies = e.executeWindow(requests[:count], replies)
 		requests = requests[count:]
 	}
 	clear(e.requests)
@@ -114,41 +99,8 @@ func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []
 	return results, replies
 }
 
-// prefetchRequests starts loading the data of the first request and of those that fit in one group with
-// it, and returns their number. Payloads left the caches while their block was ordered.
-func (e *Executor) prefetchRequests(requests []*protocol.Request) (count int) {
-	e.addresses = e.addresses[:0]
-	for instructionCount := 0; count < len(requests); count++ {
-		if instructionCount += int(requests[count].InstructionCount); count > 0 && instructionCount > prefetchGroupSize {
-			break
-		}
-		payload := requests[count].Payload
-		e.addresses = memory.AppendCacheLines(e.addresses, payload[:min(len(payload), maxPrefetchSize)])
-	}
-	memory.Prefetch(e.addresses)
-	if prefetcher, ok := e.application.(application.Prefetcher); ok && count > 1 {
-		e.instructions = e.instructions[:0]
-		for _, request := range requests[:count] {
-			e.instructions = appendInstructions(e.instructions, request)
-		}
-		_ = e.recordFailure(callApplication("Prefetch", func() { prefetcher.Prefetch(e.instructions) }))
-		clear(e.instructions)
-	}
-	return count
-}
-
-func appendInstructions(instructions [][]byte, request *protocol.Request) [][]byte {
-	payload := request.Payload
-	for range request.InstructionCount {
-		var instruction []byte
-		instruction, payload, _ = protocol.CutItem(payload) // Request.Validate has checked the items.
-		instructions = append(instructions, instruction)
-	}
-	return instructions
-}
-
-// executeRequest completes reply, and reports whether the application executed instructions.
-func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Reply) bool {
+// executeRequest completes reply, and reports whether the application executed converted, its form of request.
+func (e *Executor) executeRequest(request *protocol.Request, converted *application.Request, reply *protocol.Reply) bool {
 	if int(request.Key) >= len(e.state.keys) || e.state.committee.ClientKeys[request.Key].IsRetired {
 		reply.Status = protocol.ReplySessionClosed
 		return false
@@ -169,7 +121,7 @@ func (e *Executor) executeRequest(request *protocol.Request, reply *protocol.Rep
 		key.sessions[sessionIndex].repeatReply(request, key.predecessor, reply)
 	default:
 		executed := e.writer.getOutcome(request)
-		executed.fillReply(reply, e.executeInstructions(key, request))
+		executed.fillReply(reply, e.executeInstructions(key, request, converted))
 		key.completeRequest(&key.sessions[sessionIndex], request.Acknowledged, executed, reply.Results)
 		e.state.trimCache(key)
 		return request.InstructionCount > 0 && request.Kind == protocol.RequestExecute
@@ -195,23 +147,19 @@ func (e *Executor) openSession(key *keyState, request *protocol.Request, reply *
 	opened.registration.fillReply(reply, protocol.AppendItem(nil, binary.BigEndian.AppendUint64(nil, uint64(opened.previousSequence))))
 }
 
-func (e *Executor) executeInstructions(key *keyState, request *protocol.Request) (results []byte) {
+func (e *Executor) executeInstructions(key *keyState, request *protocol.Request, converted *application.Request) (results []byte) {
 	if request.Kind == protocol.RequestGovern {
 		return e.executeAction(request)
 	}
 	if request.InstructionCount == 0 {
 		return nil
 	}
-	e.instructions = appendInstructions(e.instructions[:0], request)
-	e.request = application.Request{
-		Context: e.getContext(request.Key), Session: request.Session, Index: int(e.writer.resultCount), Instructions: e.instructions,
-	}
-	e.writer.beginRequest(protocol.MemberID(e.request.Member), key.lastExecutedSequence)
-	err := callApplication("Execute", func() { e.application.Execute(&e.request, &e.writer) })
-	if results, err = e.writer.finishRequest(len(e.instructions), err); err != nil {
+	converted.Index = int(e.writer.resultCount)
+	e.writer.beginRequest(protocol.MemberID(converted.Member), key.lastExecutedSequence)
+	err := callApplication("Execute", func() { e.application.Execute(converted, &e.writer) })
+	if results, err = e.writer.finishRequest(int(request.InstructionCount), err); err != nil {
 		_ = e.recordFailure(fmt.Errorf("block %d, client key %d: %w", e.state.sequence, request.Key, err))
 	}
-	clear(e.instructions)
 	key.lastExecutedSequence = e.writer.sequence
 	return results
 }

@@ -181,11 +181,11 @@ func TestOnlySmallRequestsArePrefetchedTogether(t *testing.T) {
 	recorder := &prefetchRecorder{}
 	prefetching, plain := newFixture(t, recorder), newFixture(t, &counter{})
 	requests := []protocol.Request{newOpen(0, 1)}
-	for index, instructionCount := range []int{prefetchGroupSize - 1, prefetchGroupSize + 1, 2, 0, 3, prefetchGroupSize} {
+	for index, instructionCount := range []int{prefetchWindowSize - 1, prefetchWindowSize + 1, 2, 0, 3, prefetchWindowSize} {
 		requests = append(requests, newRequest(0, 1, uint64(index+1), 0, instructionCount))
 	}
 	requireEqual(t, prefetching.executeBlock(requests...), plain.executeBlock(requests...))
-	requireEqual(t, recorder.groupSizes, []int{prefetchGroupSize, 5})
+	requireEqual(t, recorder.groupSizes, []int{prefetchWindowSize, 5})
 }
 
 func TestUnacknowledgedRepliesOfManyKeysAddLittleToTheState(t *testing.T) {

@@ -26,7 +26,7 @@ type resultWriter struct {
 }
 
 func newResultWriter(block *protocol.Block, requestCount, instructionCount int) resultWriter {
-	const typicalEntrySize, typicalItemSize = 4, 5
+	const typicalEntrySize, typicalItemSize = 40, 7
 	data := make([]byte, 0, 1+requestCount*typicalEntrySize+instructionCount*typicalItemSize)
 	return resultWriter{sequence: block.Sequence, time: block.Time, data: append(data, protocol.ResultsVersion)}
 }

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -133,7 +134,7 @@ func (o *Outbox) DropPartitionsBefore(cutoff payment.Date) error {
 // CheckRecords reads every record, checks that the summaries describe those of version 2, and returns the
 // SHA-256 hash of the others in their stored order.
 func (o *Outbox) CheckRecords(ctx context.Context) (version1Digest protocol.Hash, _ error) {
-	stored, store, version1Hash := o.state.Load(), o.store.Load(), newHash()
+	stored, store, version1Hash := o.state.Load(), o.store.Load(), sha256.New()
 	computed := *stored
 	computed.summaries = nil
 	err := store.Scan(ctx, func(scanned recordstore.Record) error {

@@ -3,8 +3,6 @@ package outgoingindex
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding"
-	"hash"
 	"math"
 	"slices"
 
@@ -13,15 +11,6 @@ import (
 )
 
 const maxHashStateSize = 256
-
-// resumableHash is what sha256.New returns, as its documentation states.
-type resumableHash interface {
-	hash.Hash
-	encoding.BinaryMarshaler
-	encoding.BinaryUnmarshaler
-}
-
-func newHash() resumableHash { return sha256.New().(resumableHash) }
 
 // Summary describes the version 2 records of a partition. The partition is complete if Count and
 // GetDigest equal the ledger's.
@@ -32,20 +21,15 @@ type Summary struct {
 	LastSequence protocol.Sequence
 	LastIndex    uint32
 
-	// hash is nil while Count is 0.
-	hash   resumableHash
-	buffer []byte
+	// digest is nil while Count is 0.
+	digest *partitionDigest
 }
 
 // Clone returns a summary to which records can be added without changing s.
 func (s *Summary) Clone() *Summary {
 	clone := *s
-	clone.buffer = nil
-	if s.hash != nil {
-		// Neither call fails for the state of a SHA-256 hash.
-		state, _ := s.hash.MarshalBinary()
-		clone.hash = newHash()
-		_ = clone.hash.UnmarshalBinary(state)
+	if s.digest != nil {
+		clone.digest, _ = decodePartitionDigest(s.digest.encodeState()) // It never fails for such a state.
 	}
 	return &clone
 }
@@ -53,20 +37,19 @@ func (s *Summary) Clone() *Summary {
 // AddRecord extends the summary by record, unless that is not after the last one.
 func (s *Summary) AddRecord(record *Record) (isNew bool) {
 	if s.Count == 0 {
-		s.hash = newHash()
+		s.digest = newPartitionDigest()
 	} else if record.comparePosition(s.LastSequence, s.LastIndex) <= 0 {
 		return false
 	}
+	s.digest.addRecord(record, record.comparePosition(s.LastSequence, s.LastIndex+1) == 0)
 	s.Count, s.LastSequence, s.LastIndex = s.Count+1, record.Sequence, record.Index
-	s.buffer = record.AppendEncoding(s.buffer[:0])
-	s.hash.Write(s.buffer)
 	return true
 }
 
 // GetDigest returns the SHA-256 hash of the records, or zeros if there is none.
 func (s *Summary) GetDigest() (digest [sha256.Size]byte) {
-	if s.hash != nil {
-		s.hash.Sum(digest[:0])
+	if s.digest != nil {
+		s.digest.hash.Sum(digest[:0])
 	}
 	return digest
 }
@@ -78,12 +61,12 @@ func (s *Summary) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &s.LastSequence)
 	protocol.Uint32(c, &s.LastIndex)
 	var hashState []byte
-	if s.hash != nil {
-		hashState, _ = s.hash.MarshalBinary() // It never fails for SHA-256.
+	if s.digest != nil {
+		hashState = s.digest.encodeState()
 	}
 	if c.Bytes(&hashState, maxHashStateSize); c.IsDecoding() {
-		s.hash = newHash()
-		if err := s.hash.UnmarshalBinary(hashState); err != nil {
+		var err error
+		if s.digest, err = decodePartitionDigest(hashState); err != nil {
 			c.Fail("partition %d: %v", s.Partition, err)
 		}
 	}

@@ -2,12 +2,12 @@ package ledger
 
 import "mirova.example/viewsync/payment"
 
-// hasWrongEnvelopeKey reports whether transfer has an envelope that owner, which owns its creditor, cannot open. A retired
+// hasWrongEnvelopeKey reports whether a transfer has an envelope that owner, which owns its creditor, cannot open. A retired
 // key of owner is accepted, because a rotation hands it over to the next one.
-func (s *state) hasWrongEnvelopeKey(transfer *payment.Instruction, owner int) bool {
-	if transfer.Envelope.State == payment.EnvelopeAbsent {
+func (s *state) hasWrongEnvelopeKey(envelope payment.Envelope, owner int) bool {
+	if envelope.State == payment.EnvelopeAbsent {
 		return false
 	}
-	key := int(transfer.Envelope.RecipientKey)
+	key := int(envelope.RecipientKey)
 	return key >= len(s.keys) || int(s.keys[key].Member) != owner
 }

@@ -1,126 +1,105 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
 )
 
-// executeInstruction applies the rules of version 2 and later to the instruction at index of request, and appends
-// its result to buffer.
-func (ledger *Ledger) executeInstruction(buffer []byte, request *application.Request, index int) []byte {
-	instruction, account, creditor := ledger.getDecoded(index)
-	switch {
-	case instruction.Version >= versionCancellations && ledger.state.version < versionCancellations:
-		return payment.AppendResult(buffer, payment.Result{Reason: payment.ReasonMalformed})
-	case instruction.Kind == payment.KindOpenAccount:
-		return payment.AppendResult(buffer, payment.Result{Reason: ledger.openAccount(request.Member, instruction.Account)})
-	case instruction.Kind == payment.KindClaim:
-		return payment.AppendResult(buffer, ledger.state.executeClaim(request, instruction.Generation))
-	case instruction.Kind == payment.KindCommitCheckpoint:
-		return payment.AppendResult(buffer, ledger.state.commitCheckpoint(request.Member, request.Instructions[index]))
-	case instruction.Kind == payment.KindSetStatus:
-		return payment.AppendResult(buffer, ledger.executeSetStatus(request, instruction))
-	case !instruction.Kind.IsRecordable() || instruction.Version == 1:
-		return payment.AppendResult(buffer, ledger.executeRead(&request.Context, request.Session, instruction))
+// executePayment executes the next instruction of request, which the window has resolved as transfer.
+func (ledger *Ledger) executePayment(request *application.Request, transfer *resolvedTransfer) {
+	var result payment.Result
+	result.Reason, result.IsUnfenced = ledger.state.checkSessionAndDate(request, transfer.date, false)
+	if result.Reason == payment.ReasonNone {
+		ledger.settleTransfer(request, transfer, &result)
+	}
+	ledger.finishTransfer(request, &result, transfer.date != 0)
+}
+
+// executeInstruction applies the rules of version 2 and later to the instruction at index of request.
+func (ledger *Ledger) executeInstruction(request *application.Request, index int) {
+	s := ledger.state
+	instruction, debtor, creditor := ledger.decodeSingle(request.Instructions[index], s.version)
+	if !instruction.Kind.IsRecordable() || instruction.Version == 1 {
+		ledger.recorder.flushRecords() // The instruction may read their digest.
+		ledger.recorder.writeResult(ledger.executeUnrecorded(request, index, instruction))
+		return
 	}
 	var result payment.Result
 	result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction)
 	switch {
 	case result.Reason != payment.ReasonNone || instruction.Kind == payment.KindRefusal:
 	case instruction.Purpose.IsLiquidity():
-		ledger.executeLiquidity(request, index, &result)
+		ledger.executeLiquidity(request, index, instruction, &debtor, &creditor, &result)
 	case instruction.IsCancellation:
 		result.Reason = payment.ReasonCancelled
-	case instruction.ExpiresAt.HasPassed(request.Time):
-		result.Reason = payment.ReasonExpired
 	default:
-		result.Reason = ledger.moveFunds(request.Member, instruction, account, creditor)
-		if result.Reason == payment.ReasonNone {
-			result.CreditorMember = ledger.state.directory.getOwner(creditor.record)
-			ledger.state.day.addPayment(request.Member, result.CreditorMember, instruction.Amount)
-		}
-	}
-	if result.Reason == payment.ReasonDuplicateID {
-		return payment.AppendResult(buffer, result)
-	}
-	if !result.IsRecorded() {
-		return payment.AppendTransferResult(buffer, &result)
+		var transfer resolvedTransfer
+		s.directory.resolveTransfer(&ledger.table, request.Member, instruction, &debtor, &creditor, &transfer)
+		ledger.settleTransfer(request, &transfer, &result)
 	}
 	// A gateway of version 2 dates every return, although its caller may rely on an ID that never expires.
-	isUndatedReturn := instruction.IsVersion2Return() && ledger.state.version >= versionUndatedReturns
-	if instruction.Date != 0 && !isUndatedReturn {
-		result.Partition = ledger.state.calendar.Today
+	isUndatedReturn := instruction.IsVersion2Return() && s.version >= versionUndatedReturns
+	ledger.finishTransfer(request, &result, instruction.Date != 0 && !isUndatedReturn)
+}
+
+// executeUnrecorded executes an instruction that is neither a transfer nor a refusal.
+func (ledger *Ledger) executeUnrecorded(request *application.Request, index int, instruction *payment.Instruction) payment.Result {
+	switch instruction.Kind {
+	case payment.KindOpenAccount:
+		return payment.Result{Reason: ledger.openAccount(request.Member, instruction.Account)}
+	case payment.KindClaim:
+		return ledger.state.executeClaim(request, instruction.Generation)
+	case payment.KindCommitCheckpoint:
+		return ledger.state.commitCheckpoint(request.Member, request.Instructions[index])
+	case payment.KindSetStatus:
+		return ledger.executeSetStatus(request, instruction)
+	default:
+		return ledger.executeRead(&request.Context, request.Session, instruction)
+	}
+}
+
+// finishTransfer writes the result of a transfer or refusal, and records it if it has used up its ID.
+func (ledger *Ledger) finishTransfer(request *application.Request, result *payment.Result, isDated bool) {
+	s := ledger.state
+	if !result.IsRecorded() {
+		ledger.recorder.writeResult(*result)
+		return
+	}
+	if isDated {
+		result.Partition = s.calendar.Today
 	} else {
-		result.LastSequence = ledger.state.linkUndatedTransfer(&request.Context)
+		result.LastSequence = s.linkUndatedTransfer(&request.Context)
 		if request.Version >= versionUndatedBusinessDay {
-			result.Today = ledger.state.calendar.Today
+			result.Today = s.calendar.Today
 		}
 	}
-	buffer = payment.AppendTransferResult(buffer, &result)
-	ledger.state.addRecord(request, result.Partition, &payment.Record{
-		Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano(),
-		Instruction: request.Instructions[index], Result: buffer,
-	})
-	return buffer
+	ledger.recorder.addRecord(s.countRecord(request, result.Partition), result)
 }
 
 // admitTransfer makes the checks whose failure does not use up the transfer's ID.
 func (ledger *Ledger) admitTransfer(request *application.Request, transfer *payment.Instruction) (reason payment.Reason, isUnfenced bool) {
-	s := ledger.state
-	isUnfenced = !s.payers[request.Member].isHeldBy(request.Key, request.Session)
-	if isUnfenced && !s.hasTrialGrant(request, transfer) {
-		return payment.ReasonNotPayingSession, false
-	}
-	if reason = s.calendar.checkDate(transfer.Date); reason == payment.ReasonNone && transfer.Purpose == payment.PurposeReturn {
-		reason = s.admitReturn(&request.Context, transfer)
+	needsRecord := transfer.IsCancellation || transfer.Kind == payment.KindRefusal
+	reason, isUnfenced = ledger.state.checkSessionAndDate(request, transfer.Date, needsRecord)
+	if reason == payment.ReasonNone && transfer.Purpose == payment.PurposeReturn {
+		reason = ledger.state.admitReturn(&request.Context, transfer)
 	}
 	return reason, isUnfenced
 }
 
-// hasTrialGrant reports whether instruction may execute outside the paying session. It is then not recorded,
-// so a cancellation or a refusal would have no effect.
-func (s *state) hasTrialGrant(request *application.Request, instruction *payment.Instruction) bool {
-	needsRecord := instruction.IsCancellation || instruction.Kind == payment.KindRefusal
-	return s.isTrial && !needsRecord && request.Session > s.keys[request.Key].HighestClaimant
+// checkSessionAndDate lets a trial cluster execute an instruction outside the paying session. It is then not recorded, so
+// one that needsRecord to have any effect is refused.
+func (s *state) checkSessionAndDate(request *application.Request, date payment.Date, needsRecord bool) (reason payment.Reason, isUnfenced bool) {
+	isUnfenced = !s.payers[request.Member].isHeldBy(request.Key, request.Session)
+	if isUnfenced && (needsRecord || !s.hasTrialGrant(request)) {
+		return payment.ReasonNotPayingSession, false
+	}
+	return s.calendar.checkDate(date), isUnfenced
 }
 
-func (ledger *Ledger) moveFunds(member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Reason {
-	table, directory, exactDebtor := &ledger.table, ledger.state.directory, transfer.DebtorSpelling
-	if exactDebtor == nil {
-		exactDebtor = transfer.Account
-	}
-	debtorReason := directory.resolveAccount(table, transfer.Account, exactDebtor, member, debtor)
-	creditorReason := directory.resolveAccount(table, transfer.Creditor, nil, anyMember, creditor)
-	switch {
-	case transfer.Amount <= 0:
-		return payment.ReasonInvalidAmount
-	case transfer.Purpose == payment.PurposeReturn && transfer.Amount > transfer.OriginalAmount:
-		return payment.ReasonReturnExceedsOriginal
-	case creditorReason == payment.ReasonUnknownAccount:
-		return creditorReason
-	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
-		return cmp.Or(debtorReason, creditorReason)
-	case directory.getOwner(debtor.record) != member:
-		return payment.ReasonNotAuthorized
-	case directory.members[directory.getOwner(creditor.record)].IsRetired:
-		return payment.ReasonAccountBlocked
-	}
-	if statuses := &ledger.state.statuses; statuses.isListed(debtor.account) || statuses.isListed(creditor.account) {
-		reason := cmp.Or(statuses.checkAccount(debtor.account, payment.AccountDebitsBlocked), statuses.checkAccount(creditor.account, payment.AccountCreditsBlocked))
-		if reason != payment.ReasonNone {
-			return reason
-		}
-	}
-	if reason := directory.checkNamedMember(transfer, transfer.Creditor, creditor); reason != payment.ReasonNone {
-		return reason
-	}
-	if ledger.state.hasWrongEnvelopeKey(transfer, directory.getOwner(creditor.record)) {
-		return payment.ReasonWrongEnvelopeKey
-	}
-	return table.transferBalance(debtor.account, creditor.account, transfer.Amount)
+func (s *state) hasTrialGrant(request *application.Request) bool {
+	return s.isTrial && request.Session > s.keys[request.Key].HighestClaimant
 }
 
 // findAccount resolves an account ID in any spelling for member.

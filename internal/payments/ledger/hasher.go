@@ -29,11 +29,21 @@ type recordRun struct {
 }
 
 func (h *recordHasher) addRecord(digest hash.Hash, record *payment.Record) {
+	h.pending.records = payment.AppendRecord(h.pending.records, record)
+	h.extendRun(digest)
+}
+
+func (h *recordHasher) addGroup(digest hash.Hash, group *payment.RecordGroup) {
+	h.pending.records = payment.AppendRecordGroup(h.pending.records, group)
+	h.extendRun(digest)
+}
+
+// extendRun assigns the pending bytes after the last run to digest.
+func (h *recordHasher) extendRun(digest hash.Hash) {
 	batch := &h.pending
 	if len(batch.runs) == 0 || batch.runs[len(batch.runs)-1].digest != digest {
 		batch.runs = append(batch.runs, recordRun{digest: digest})
 	}
-	batch.records = payment.AppendRecord(batch.records, record)
 	batch.runs[len(batch.runs)-1].end = len(batch.records)
 	if len(batch.records) >= hashBatchSize {
 		h.group.Wait()

@@ -8,7 +8,6 @@ package ledger
 import (
 	"iter"
 	"os"
-	"slices"
 	"sync"
 
 	"mirova.example/viewsync/application"
@@ -22,9 +21,6 @@ const MaxGenesisAccounts = 500_000_000
 const (
 	maxMemberCount  = 4096
 	maxAccountCount = MaxGenesisAccounts + maxMemberCount*payment.MaxOpenedAccounts
-
-	// prefetchGroupSize is the number of instructions whose cache misses overlap.
-	prefetchGroupSize = 32
 )
 
 // Config describes the members and the genesis state of a ledger.
@@ -54,10 +50,11 @@ type Ledger struct {
 	// baselineAccountCount is the number of accounts at the latest Capture or Restore.
 	baselineAccountCount int
 
-	// group holds decoded instructions, and lookups the Account and then the Creditor of each.
-	group        [prefetchGroupSize]payment.Instruction
-	lookups      [2 * prefetchGroupSize]lookup
-	resultBuffer []byte
+	window   window
+	recorder recorder
+	// instruction is the buffer of decodeSingle, and addresses that of prefetchBalances.
+	instruction payment.Instruction
+	addresses   []uintptr
 }
 
 // New returns a ledger that has no accounts until LoadGenesis or Restore.
@@ -70,60 +67,39 @@ func (ledger *Ledger) Execute(request *application.Request, results application.
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	ledger.table.sequence = request.Sequence
-	if ledger.state != nil {
-		ledger.state.advanceCalendar(&request.Context)
-	}
-	for index := range request.Instructions {
-		if index%prefetchGroupSize == 0 {
-			ledger.decodeAndPrefetch(request.Instructions[index:min(index+prefetchGroupSize, len(request.Instructions))])
+	ledger.recorder.beginRequest(ledger.state, request, results)
+	defer ledger.recorder.finishRequest()
+	if ledger.state == nil {
+		for _, data := range request.Instructions {
+			ledger.recorder.writeResult(ledger.executeVersion1(request.Member, data))
 		}
-		if ledger.state == nil {
-			ledger.resultBuffer = payment.AppendVersion1Result(ledger.resultBuffer[:0], ledger.executeVersion1(request.Member, index))
-		} else {
-			ledger.resultBuffer = ledger.executeInstruction(ledger.resultBuffer[:0], request, index)
+		return
+	}
+	ledger.state.advanceCalendar(&request.Context)
+	offset, isPrepared := ledger.window.findRequest(request)
+	if !isPrepared {
+		defer ledger.Prepare([]*application.Request{request})()
+	}
+	for index := 0; index < len(request.Instructions); {
+		transfers := ledger.window.awaitTransfers(offset+index, len(request.Instructions)-index)
+		ledger.addresses = ledger.table.prefetchBalances(transfers, ledger.addresses)
+		for position := range transfers {
+			if transfer := &transfers[position]; ledger.isCurrent(transfer) {
+				ledger.executePayment(request, transfer)
+			} else {
+				ledger.executeInstruction(request, index)
+			}
+			index++
 		}
-		results.WriteResult(ledger.resultBuffer)
 	}
-	ledger.clearGroup(len(request.Instructions))
 }
 
-// Prefetch implements application.Prefetcher.
-func (ledger *Ledger) Prefetch(instructions [][]byte) {
-	ledger.mutex.Lock()
-	defer ledger.mutex.Unlock()
-	for encoded := range slices.Chunk(instructions, prefetchGroupSize) {
-		ledger.decodeAndPrefetch(encoded)
-	}
-	ledger.clearGroup(len(instructions))
-}
-
-func (ledger *Ledger) decodeAndPrefetch(encoded [][]byte) {
-	for index, data := range encoded {
-		ledger.group[index].MayOmitID = true
-		_ = ledger.group[index].Decode(data) // A malformed instruction has no Kind.
-	}
-	// Hashing an ID directly after unpacking it would wait for the stores.
-	for index := range encoded {
-		instruction := &ledger.group[index]
-		ledger.lookups[2*index] = ledger.table.newLookup(instruction.Account)
-		ledger.lookups[2*index+1] = ledger.table.newLookup(instruction.Creditor)
-	}
-	ledger.table.prefetchAccounts(ledger.lookups[:2*len(encoded)])
-}
-
-// clearGroup drops the pointers into instructions and into records that Restore may replace.
-func (ledger *Ledger) clearGroup(instructionCount int) {
-	count := min(instructionCount, prefetchGroupSize)
-	for index := range count {
-		ledger.group[index].Fields = payment.Fields{}
-	}
-	clear(ledger.lookups[:2*count])
-}
-
-// getDecoded returns the instruction at index of the current request, which must be in the current group.
-func (ledger *Ledger) getDecoded(index int) (instruction *payment.Instruction, account, creditor *lookup) {
-	offset := uint(index) % prefetchGroupSize
-	return &ledger.group[offset], &ledger.lookups[2*offset], &ledger.lookups[2*offset+1]
+// decodeSingle decodes an instruction that the window has not resolved, and begins the lookups of its Account and
+// Creditor. The instruction is valid until the next call.
+func (ledger *Ledger) decodeSingle(data []byte, version int) (instruction *payment.Instruction, account, creditor lookup) {
+	instruction = &ledger.instruction
+	decodeUnderVersion(instruction, data, version)
+	return instruction, ledger.table.newLookup(instruction.Account), ledger.table.newLookup(instruction.Creditor)
 }
 
 // addAccount opens an account whose ID is not in the table, within the member's limit.
@@ -136,6 +112,7 @@ func (ledger *Ledger) addAccount(member int, id []byte) payment.Reason {
 		return payment.ReasonAccountLimit
 	}
 	ledger.openedCounts[member]++
+	ledger.window.resolveAll()
 	ledger.table.appendAccount(id, member, 0)
 	return payment.ReasonNone
 }

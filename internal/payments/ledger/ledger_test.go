@@ -128,7 +128,6 @@ func TestRandomInstructionsMatchModel(t *testing.T) {
 		for index := range instructions {
 			instructions[index], expected[index] = reference.generateInstruction(random, member)
 		}
-		ledger.Prefetch(instructions[random.IntN(count):])
 		if actual := executeInstructions(ledger, member, instructions...); !slices.Equal(actual, expected) {
 			t.Fatalf("request %d: results are %v, expected %v", request, actual, expected)
 		}

@@ -9,8 +9,7 @@ import (
 )
 
 // executeLiquidity completes the result of the admitted funding or defunding at index of request.
-func (ledger *Ledger) executeLiquidity(request *application.Request, index int, result *payment.Result) {
-	transfer, debtor, creditor := ledger.getDecoded(index)
+func (ledger *Ledger) executeLiquidity(request *application.Request, index int, transfer *payment.Instruction, debtor, creditor *lookup, result *payment.Result) {
 	s := ledger.state
 	isAgent := s.directory.members[request.Member].IsAgent
 	var record *liquidityRecord

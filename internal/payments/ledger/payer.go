@@ -55,8 +55,9 @@ func (s *state) executeClaim(request *application.Request, generation uint64) pa
 	return result
 }
 
-// addRecord adds a transfer of request to the partition of date, which is 0 or the current business day.
-func (s *state) addRecord(request *application.Request, date payment.Date, record *payment.Record) {
+// countRecord counts a transfer of request in the partition of date, which is 0 or the current business day, and
+// returns that partition's digest.
+func (s *state) countRecord(request *application.Request, date payment.Date) hash.Hash {
 	p := &s.payers[request.Member]
 	index := 0
 	if date != 0 {
@@ -66,10 +67,10 @@ func (s *state) addRecord(request *application.Request, date payment.Date, recor
 		index = p.findPartition(date)
 		p.partitions = slices.Insert(p.partitions, index, partition{date: date, digest: sha256.New()})
 	}
-	s.hasher.addRecord(p.partitions[index].digest, record)
 	p.partitions[index].recordCount++
 	p.PaymentCount++
 	p.LastSequence, s.keys[request.Key].LastSequence = request.Sequence, request.Sequence
+	return p.partitions[index].digest
 }
 
 // findPartition returns the index of the first partition that is not before date.

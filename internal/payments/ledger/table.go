@@ -20,8 +20,6 @@ type table struct {
 	index        index
 	// sequence is the block that is being executed.
 	sequence uint64
-
-	addressBuffer []uintptr
 }
 
 func newTable() table {
@@ -40,7 +38,7 @@ func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
 	}
 }
 
-// lookup is the search for one ID, which prefetchAccounts begins and resolveAccount completes.
+// lookup is the search for one ID, which prefetchRecords begins and resolveAccount completes.
 type lookup struct {
 	hash uint64
 	// account is the first one whose tag matches hash. record is nil if there is none.
@@ -50,9 +48,9 @@ type lookup struct {
 
 func (t *table) newLookup(id []byte) lookup { return lookup{hash: t.index.hashID(id)} }
 
-// prefetchAccounts starts loading the accounts that the hashes of lookups most likely name.
-func (t *table) prefetchAccounts(lookups []lookup) {
-	addresses := t.addressBuffer[:0]
+// prefetchRecords starts loading the records that the hashes of lookups most likely name. It returns its buffer, addresses.
+func (t *table) prefetchRecords(lookups []lookup, addresses []uintptr) []uintptr {
+	addresses = addresses[:0]
 	for index := range lookups {
 		addresses = append(addresses, t.index.getSlotAddress(lookups[index].hash))
 	}
@@ -64,11 +62,23 @@ func (t *table) prefetchAccounts(lookups []lookup) {
 			l.record = t.records.getRecord(l.account)
 			address := uintptr(unsafe.Pointer(l.record))
 			addresses = append(addresses, address, address+recordSize-1)
-			addresses = t.balances[uint(l.account)/balancesPerPage].appendAddresses(addresses, int(uint(l.account)%balancesPerPage))
 		}
 	}
 	memory.Prefetch(addresses)
-	t.addressBuffer = addresses
+	return addresses
+}
+
+// prefetchBalances starts loading what settling transfers changes. It returns its buffer, addresses.
+func (t *table) prefetchBalances(transfers []resolvedTransfer, addresses []uintptr) []uintptr {
+	addresses = addresses[:0]
+	for index := range transfers {
+		if transfer := &transfers[index]; transfer.isResolved && transfer.accountReason == payment.ReasonNone {
+			addresses = t.balances[transfer.debtor/balancesPerPage].appendAddresses(addresses, int(transfer.debtor%balancesPerPage))
+			addresses = t.balances[transfer.creditor/balancesPerPage].appendAddresses(addresses, int(transfer.creditor%balancesPerPage))
+		}
+	}
+	memory.Prefetch(addresses)
+	return addresses
 }
 
 // resolveAccount reports whether id exists, and if so sets l to its account. It searches again only

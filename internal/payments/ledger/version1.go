@@ -2,24 +2,24 @@ package ledger
 
 import "mirova.example/viewsync/payment"
 
-// executeVersion1 applies the rules of protocol version 1 to the instruction at index. They never change.
-func (ledger *Ledger) executeVersion1(member, index int) payment.Result {
-	instruction, account, creditor := ledger.getDecoded(index)
+// executeVersion1 applies the rules of protocol version 1 to the instruction in data. They never change.
+func (ledger *Ledger) executeVersion1(member int, data []byte) payment.Result {
+	instruction, account, creditor := ledger.decodeSingle(data, 1)
 	if instruction.Version != 1 {
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
 	table, isTransfer := &ledger.table, instruction.Kind == payment.KindTransfer
-	switch exists := table.resolveAccount(instruction.Account, account); {
+	switch exists := table.resolveAccount(instruction.Account, &account); {
 	case instruction.Kind == payment.KindOpenAccount && exists:
 		return payment.Result{Reason: payment.ReasonAccountExists}
 	case instruction.Kind == payment.KindOpenAccount:
 		return payment.Result{Reason: ledger.addAccount(member, instruction.Account)}
 	case isTransfer && instruction.Amount <= 0:
 		return payment.Result{Reason: payment.ReasonInvalidAmount}
-	case !exists || isTransfer && !table.resolveAccount(instruction.Creditor, creditor):
+	case !exists || isTransfer && !table.resolveAccount(instruction.Creditor, &creditor):
 		return payment.Result{Reason: payment.ReasonUnknownAccount}
 	case !isTransfer:
-		return ledger.readBalance(member, account)
+		return ledger.readBalance(member, &account)
 	case account.record.getOwner() != member:
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}

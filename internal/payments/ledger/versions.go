@@ -42,6 +42,8 @@ const (
 	// versionCancellations adds every instruction whose Version is 5: cancellations, refusal records, payment.KindFindLiquidity,
 	// and compact transfers with their deadlines and envelopes.
 	versionCancellations = payment.CancellationVersion
+	// versionRecordGroups hashes the records of a whole request as a payment.RecordGroup.
+	versionRecordGroups = payment.GroupVersion
 )
 
 // versionMigrations holds what must happen to the state, once, when a version activates.

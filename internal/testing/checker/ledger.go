@@ -62,6 +62,8 @@ type sequentialLedger struct {
 
 	instruction payment.Instruction
 	output      *LedgerState
+
+	pendingRecords []pendingRecord
 }
 
 type ledgerAccount struct {

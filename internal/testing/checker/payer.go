@@ -106,10 +106,10 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	if payer.recordCounts[result.Partition]++; payer.digests[result.Partition] == nil {
 		payer.digests[result.Partition] = sha256.New()
 	}
-	payer.digests[result.Partition].Write(payment.AppendRecord(nil, &payment.Record{
+	l.pendingRecords = append(l.pendingRecords, pendingRecord{digest: payer.digests[result.Partition], Record: payment.Record{
 		Sequence: call.sequence, Index: uint32(call.index), Time: call.time.ToTime().UnixNano(),
 		Instruction: data, Result: payment.AppendResult(nil, result),
-	}))
+	}})
 	l.markActivity(call)
 	return result
 }
@@ -125,6 +125,7 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 		key := l.getKey(protocol.KeyID(instruction.Key))
 		return payment.Result{LastSequence: key.lastSequence, Version1Sequence: key.version1Sequence}
 	case payment.KindReadPartition:
+		l.hashRecords()
 		for _, date := range slices.Sorted(maps.Keys(payer.digests)) {
 			if date >= instruction.Date && (date == 0 || date >= l.cutoff) {
 				result := payment.Result{Partition: date, PaymentCount: payer.recordCounts[date], Digest: [sha256.Size]byte(payer.digests[date].Sum(nil))}

@@ -111,4 +111,5 @@ func (r *replay) executeInstructions(request *protocol.Request, at position) {
 		r.results = protocol.AppendItem(r.results, r.result)
 		call.index++
 	}
+	r.results = r.ledger.finishRequest(r.committee.Version, request, r.results)
 }

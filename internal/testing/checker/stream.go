@@ -31,5 +31,6 @@ func (s *StreamLedger) ExecuteTransfer(member int, sequence uint64, blockTime ti
 	call := &ledgerCall{committee: s.committee, time: protocol.Timestamp(blockTime.UnixNano()), key: protocol.KeyID(key), session: 1}
 	call.sequence = sequence
 	s.ledger.advanceDay(call)
+	defer s.ledger.hashRecords()
 	return s.ledger.executeTransfer(call, data).Reason
 }

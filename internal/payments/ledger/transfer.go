@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"cmp"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// resolvedTransfer is a payment or return after the checks that need only the directory and the records. It has no
+// pointer, and is small, because it passes from one core to another.
+type resolvedTransfer struct {
+	amount    int64
+	expiresAt payment.Deadline
+	envelope  payment.Envelope
+	// debtor, creditor and creditorMember are set if accountReason is ReasonNone.
+	debtor, creditor uint32
+	creditorMember   uint16
+	date             payment.Date
+	// accountReason takes precedence over the statuses of the accounts, and memberReason does not.
+	accountReason, memberReason payment.Reason
+	// isResolved is false in the zero value.
+	isResolved bool
+}
+
+// resolveTransfer sets resolved for a transfer that member signed. It reads no balance and no status.
+func (d *directory) resolveTransfer(t *table, member int, transfer *payment.Instruction, debtor, creditor *lookup, resolved *resolvedTransfer) {
+	*resolved = resolvedTransfer{amount: transfer.Amount, expiresAt: transfer.ExpiresAt, envelope: transfer.Envelope, date: transfer.Date, isResolved: true}
+	resolved.accountReason = d.checkAccounts(t, member, transfer, debtor, creditor)
+	if resolved.accountReason != payment.ReasonNone {
+		return
+	}
+	resolved.debtor = uint32(debtor.account)
+	resolved.creditor = uint32(creditor.account)
+	resolved.creditorMember = uint16(d.getOwner(creditor.record))
+	resolved.memberReason = d.checkNamedMember(transfer, transfer.Creditor, creditor)
+}
+
+func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Reason {
+	exactDebtor := transfer.DebtorSpelling
+	if exactDebtor == nil {
+		exactDebtor = transfer.Account
+	}
+	debtorReason := d.resolveAccount(t, transfer.Account, exactDebtor, member, debtor)
+	creditorReason := d.resolveAccount(t, transfer.Creditor, nil, anyMember, creditor)
+	switch {
+	case transfer.Amount <= 0:
+		return payment.ReasonInvalidAmount
+	case transfer.Purpose == payment.PurposeReturn && transfer.Amount > transfer.OriginalAmount:
+		return payment.ReasonReturnExceedsOriginal
+	case creditorReason == payment.ReasonUnknownAccount:
+		return creditorReason
+	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
+		return cmp.Or(debtorReason, creditorReason)
+	case d.getOwner(debtor.record) != member:
+		return payment.ReasonNotAuthorized
+	case d.members[d.getOwner(creditor.record)].IsRetired:
+		return payment.ReasonAccountBlocked
+	}
+	return payment.ReasonNone
+}
+
+// settleTransfer makes the remaining checks of an admitted transfer of request, moves its amount, and completes result.
+func (ledger *Ledger) settleTransfer(request *application.Request, transfer *resolvedTransfer, result *payment.Result) {
+	result.Reason = ledger.state.checkTransfer(request, transfer)
+	if result.Reason == payment.ReasonNone {
+		result.Reason = ledger.table.transferBalance(int(transfer.debtor), int(transfer.creditor), transfer.amount)
+	}
+	if result.Reason == payment.ReasonNone {
+		result.CreditorMember = int(transfer.creditorMember)
+		ledger.state.day.addPayment(request.Member, result.CreditorMember, transfer.amount)
+	}
+}
+
+// checkTransfer returns the first reason against transfer, apart from its debtor's balance.
+func (s *state) checkTransfer(request *application.Request, transfer *resolvedTransfer) payment.Reason {
+	if transfer.expiresAt.HasPassed(request.Time) {
+		return payment.ReasonExpired
+	}
+	if transfer.accountReason != payment.ReasonNone {
+		return transfer.accountReason
+	}
+	debtor, creditor := int(transfer.debtor), int(transfer.creditor)
+	if s.statuses.isListed(debtor) || s.statuses.isListed(creditor) {
+		reason := cmp.Or(s.statuses.checkAccount(debtor, payment.AccountDebitsBlocked), s.statuses.checkAccount(creditor, payment.AccountCreditsBlocked))
+		if reason != payment.ReasonNone {
+			return reason
+		}
+	}
+	if transfer.memberReason == payment.ReasonNone && s.hasWrongEnvelopeKey(transfer.envelope, int(transfer.creditorMember)) {
+		return payment.ReasonWrongEnvelopeKey
+	}
+	return transfer.memberReason
+}
