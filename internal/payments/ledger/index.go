@@ -63,9 +63,24 @@ func (x *index) findCandidate(hash uint64, slot int) (account, candidateSlot int
 // extend indexes the records up to accountCount, and rebuilds the index if that
 // would fill more than three quarters of it. It fails on a duplicate ID.
 func (x *index) extend(records recordPages, accountCount int) error {
-	if accountCount > len(x.slots)/4*3 {
+	if !x.hasRoom(accountCount) {
 		return x.build(records, accountCount)
 	}
+	return x.appendAccounts(records, accountCount)
+}
+
+// hasRoom reports whether accountCount accounts fill at most three quarters of the slots.
+func (x *index) hasRoom(accountCount int) bool { return accountCount <= len(x.slots)/4*3 }
+
+// appendDistinct is appendAccounts for records whose IDs are known to differ.
+func (x *index) appendDistinct(records recordPages, accountCount int) {
+	if err := x.appendAccounts(records, accountCount); err != nil {
+		panic(err)
+	}
+}
+
+// appendAccounts indexes the records up to accountCount, which is below the number of slots. It fails on a duplicate ID.
+func (x *index) appendAccounts(records recordPages, accountCount int) error {
 	for ; x.accountCount < accountCount; x.accountCount++ {
 		if err := x.insertAccount(records, x.accountCount); err != nil {
 			return err

@@ -18,6 +18,8 @@ type table struct {
 	records      recordPages
 	balances     []*balancePage
 	index        index
+	// growth is set while index is being replaced.
+	growth *indexGrowth
 	// sequence is the block that is being executed.
 	sequence uint64
 }
@@ -122,9 +124,7 @@ func (t *table) appendAccount(id []byte, owner int, balance int64) {
 	*records = appendRecord(*records, id, owner)
 	t.balances[len(t.balances)-1].appendBalance(balance, t.sequence)
 	t.accountCount++
-	if err := t.index.extend(t.records, t.accountCount); err != nil {
-		panic(err)
-	}
+	t.indexLastAccount()
 }
 
 func countPages(accountCount, pageCapacity int) int {

@@ -50,6 +50,7 @@ func (ledger *Ledger) Prepare(requests []*application.Request) (finish func()) {
 	w := &ledger.window
 	if s := ledger.state; s != nil {
 		t := &ledger.table
+		t.advanceGrowth(accountsPerWindow)
 		w.start(accountView{table{accountCount: t.accountCount, records: t.records, index: t.index}, s.directory, s.version}, requests)
 	}
 	return w.finish
