@@ -107,6 +107,6 @@ func TestRequestWithAPaddedVarintHasNoHeader(t *testing.T) {
 	padded := newRequest(0, 1, 1, 0, 1)
 	padded.Payload = []byte{0x81, 0x00, 'x'}
 	newFixture(t, app).executeAt(100, newOpen(0, 1), padded)
-	requireEqual(t, app.count, 1)
+	requireEqual(t, app.count, uint64(1))
 	requireEqual(t, len(app.request.Header), 0)
 }

@@ -37,7 +37,7 @@ func (e *Executor) countWindowRequests(requests []*protocol.Request) int {
 		remainingCount = prepareWindowSize
 	}
 	for index, request := range requests {
-		remainingCount -= max(1, int(request.InstructionCount))
+		remainingCount -= int(request.InstructionCount)
 		if remainingCount < 0 {
 			return max(1, index)
 		}

@@ -13,7 +13,7 @@ type resolvedTransfer struct {
 	amount    int64
 	expiresAt payment.Deadline
 	envelope  payment.Envelope
-	// debtor, creditor and creditorMember are set if accountReason is ReasonNone.
+	// debtor, creditor, creditorMember and memberReason are valid if accountReason is ReasonNone.
 	debtor, creditor uint32
 	creditorMember   uint16
 	date             payment.Date
@@ -25,7 +25,12 @@ type resolvedTransfer struct {
 
 // resolveTransfer sets resolved for a transfer that member signed. It reads no balance and no status.
 func (d *directory) resolveTransfer(t *table, member int, transfer *payment.Instruction, debtor, creditor *lookup, resolved *resolvedTransfer) {
-	*resolved = resolvedTransfer{amount: transfer.Amount, expiresAt: transfer.ExpiresAt, envelope: transfer.Envelope, date: transfer.Date, isResolved: true}
+	// A composite literal would be built on the stack, and copying it would wait for those stores.
+	resolved.isResolved = true
+	resolved.amount = transfer.Amount
+	resolved.expiresAt = transfer.ExpiresAt
+	resolved.envelope = transfer.Envelope
+	resolved.date = transfer.Date
 	resolved.accountReason = d.checkAccounts(t, member, transfer, debtor, creditor)
 	if resolved.accountReason != payment.ReasonNone {
 		return
