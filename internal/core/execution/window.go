@@ -50,8 +50,11 @@ func (e *Executor) executeWindow(requests []*protocol.Request, replies []protoco
 	w := &e.window
 	w.requests = slices.Grow(w.requests, len(requests))[:len(requests)]
 	for index, request := range requests {
+		converted := &w.requests[index]
+		w.addRequest(converted, request)
 		if request.Kind == protocol.RequestExecute && request.InstructionCount > 0 && int(request.Key) < len(e.state.keys) {
-			w.addRequest(&w.requests[index], request, e.getContext(request.Key))
+			converted.Context = e.getContext(request.Key)
+			w.executable = append(w.executable, converted)
 		}
 	}
 	finish := e.announceWindow()
@@ -80,7 +83,7 @@ func (e *Executor) announceWindow() (finish func()) {
 	return finish
 }
 
-func (w *window) addRequest(converted *application.Request, request *protocol.Request, context application.Context) {
+func (w *window) addRequest(converted *application.Request, request *protocol.Request) {
 	// The payload left the caches while its block was ordered.
 	payload := request.Payload
 	w.addresses = memory.AppendCacheLines(w.addresses[:0], payload[:min(len(payload), maxPrefetchSize)])
@@ -94,13 +97,12 @@ func (w *window) addRequest(converted *application.Request, request *protocol.Re
 		size := len(instructions[index])
 		shortestSize += size + (bits.Len(uint(size|1))+6)/7
 	}
-	*converted = application.Request{Context: context, Session: request.Session, Instructions: instructions, Digest: request.Digest}
+	*converted = application.Request{Session: request.Session, Instructions: instructions, Digest: request.Digest}
 	if shortestSize == len(request.Payload) {
 		start = len(w.headers)
 		w.headers = request.AppendHeader(w.headers)
 		converted.Header = slices.Clip(w.headers[start:])
 	}
-	w.executable = append(w.executable, converted)
 }
 
 // clearRequests also drops the pointers, which would keep old batches in memory.
