@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -136,7 +135,7 @@ type loggedWriter struct {
 func (w *loggedWriter) logCall(status int) {
 	if w.status == 0 {
 		w.status = status
-		w.Header().Set(api.GatewayStatusHeader, strconv.Itoa(status))
+		setCommonHeaders(w.Header(), status)
 		w.ctx = w.request.Context()
 		w.log.RecordCall(w.start, w.tokenName, w.request, status)
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/payments/api"
 )
@@ -45,10 +44,9 @@ func receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int6
 	return body, cmp.Or(err, recheckToken(writer))
 }
 
-// decodeBody refuses unknown and repeated names and invalid UTF-8, since ignoring or replacing them could
-// change a payment.
+// decodeBody is api.DecodeRequest whose error is a response.
 func decodeBody(body []byte, target any) error {
-	err := json.Unmarshal(body, target, json.RejectUnknownMembers(true))
+	err := api.DecodeRequest(body, target)
 	if err == nil {
 		return nil
 	}
@@ -69,14 +67,20 @@ func decodeBody(body []byte, target any) error {
 	return newInvalidError(fmt.Errorf("the body is not valid JSON: %.200s", strings.TrimPrefix(err.Error(), "jsontext: ")))
 }
 
+// setCommonHeaders sets the headers of every response to a caller.
+func setCommonHeaders(header http.Header, status int) {
+	// A proxy's cache would repeat a 404 that is no longer true, and show a payment without checking a token.
+	header.Set("Cache-Control", cmp.Or(header.Get("Cache-Control"), "no-store"))
+	header.Set(api.GatewayStatusHeader, strconv.Itoa(status))
+}
+
 func setContentType(writer http.ResponseWriter, contentType string) {
 	writer.Header().Set("Content-Type", contentType)
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 }
 
 func writeBody(writer http.ResponseWriter, status int, body any) {
-	encoded, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Every body has a JSON form.
-	writeContent(writer, status, "application/json", append(encoded, '\n'))
+	writeContent(writer, status, "application/json", api.AppendResponse(nil, body))
 }
 
 // writeContent states the size of content, so that a proxy which speaks HTTP/1.0 detects a truncation. It ignores

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/health"
@@ -45,6 +46,12 @@ func registerConnectionMetrics(registry prometheus.Registerer, connections *list
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "viewsync_gateway_connection_overflows_total", Help: "Connections closed because of the limit: after one answer, or for showing no token.",
 	}, func() float64 { return float64(connections.CountOverflows()) })
+}
+
+func registerPollerMetrics(registry prometheus.Registerer, connections *poller.Poller) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "viewsync_gateway_polled_connections", Help: "Connections whose single payments are handled in groups.",
+	}, func() float64 { return float64(connections.CountConnections()) })
 }
 
 // reportOverflows maintains the problem gateway_connection_limit until ctx ends.

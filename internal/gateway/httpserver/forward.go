@@ -82,6 +82,10 @@ func (x *exchange) relayResponse(response *election.Response) (mustRepeat bool, 
 // responseBuffer holds a response until it can be authenticated.
 type responseBuffer struct{ response election.Response }
 
+func newResponseBuffer() *responseBuffer {
+	return &responseBuffer{election.Response{Header: http.Header{}}}
+}
+
 func (b *responseBuffer) Header() http.Header { return b.response.Header }
 
 func (b *responseBuffer) WriteHeader(status int) { b.response.Status = status }
@@ -116,7 +120,7 @@ func (s *Server) newStandbyHandler() http.Handler {
 // serveForwarded runs the endpoint of current for a standby, which has authorized and logged the request.
 func (s *Server) serveForwarded(current *route, writer http.ResponseWriter, request *http.Request) {
 	standby := request.Context().Value(standbyKey{}).(*election.StandbyRequest)
-	buffer := &responseBuffer{election.Response{Header: http.Header{}}}
+	buffer := newResponseBuffer()
 	x := &exchange{writer: buffer, request: request, standby: standby, route: election.Route{Term: standby.GetTerm()}}
 	x.attempt.CheckCaller = standby.CheckCaller
 	err := admitConnection(writer, request)

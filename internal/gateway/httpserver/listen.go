@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
 )
@@ -68,28 +69,39 @@ func bindListeners(parts *Config) (_ *listeners, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)
 	}
-	bound.apiConnections = listener.NewQueueing(socket, func() int { return getLimits().GatewayConnections })
+	bound.apiConnections = listener.NewQueueing(poller.WrapListener(socket), func() int { return getLimits().GatewayConnections })
 	registerConnectionMetrics(parts.Health.Metrics, bound.apiConnections)
 	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
 		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate})
 	}
 	if parts.AdminAddress != "" {
 		if socket, err = net.Listen("tcp", parts.AdminAddress); err != nil {
-			return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.apiListener.Close())
+			return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners())
 		}
 		bound.adminListener = listener.Limit(socket, func() int { return getLimits().AdminConnections })
 	}
 	return bound, nil
 }
 
+func (l *listeners) closeListeners() error {
+	if l.adminListener == nil {
+		return l.apiListener.Close()
+	}
+	return errors.Join(l.apiListener.Close(), l.adminListener.Close())
+}
+
 // Run serves until ctx ends. Requests that are waiting then get "outcome unknown".
 func (s *Server) Run(ctx context.Context) error {
 	s.Logger.Info("gateway listening", "address", s.apiListener.Addr())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveHTTP(ctx, s.apiListener, s.newHandler(), idleTimeout, s.Logger) })
+	group.Go(func() error { return serveHTTP(ctx, s.newHandler(), idleTimeout, s.Logger, s.apiListener, s.poller) })
+	group.Go(func() error {
+		s.poller.Run(ctx)
+		return nil
+	})
 	if s.adminListener != nil {
 		group.Go(func() error {
-			return serveHTTP(ctx, s.adminListener, s.newAdminHandler(), adminHeaderTimeout, s.Logger)
+			return serveHTTP(ctx, s.newAdminHandler(), adminHeaderTimeout, s.Logger, s.adminListener)
 		})
 	}
 	if s.certificates != nil {
@@ -102,12 +114,16 @@ func (s *Server) Run(ctx context.Context) error {
 // GetAdminAddress returns the bound form of Config.AdminAddress, which must be set.
 func (s *Server) GetAdminAddress() net.Addr { return s.adminListener.Addr() }
 
+func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
+	return listener.AddToContext(poller.AddToContext(ctx, accepted))
+}
+
 // serveHTTP serves until ctx ends, which also ends the context of every call.
-func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger) error {
+func serveHTTP(ctx context.Context, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger, sources ...net.Listener) error {
 	httpServer := &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       listener.AddToContext,
+		ConnContext:       addConnectionToContext,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderSize,
 		ReadHeaderTimeout: headerTimeout,
@@ -115,8 +131,10 @@ func serveHTTP(ctx context.Context, bound net.Listener, handler http.Handler, he
 		WriteTimeout:      maxTimeout + transferTimeout,
 		IdleTimeout:       idleTimeout,
 	}
-	failures := make(chan error, 1)
-	go func() { failures <- httpServer.Serve(bound) }()
+	failures := make(chan error, len(sources))
+	for _, source := range sources {
+		go func() { failures <- httpServer.Serve(source) }()
+	}
 	select {
 	case err := <-failures:
 		return fmt.Errorf("gateway: %w", errors.Join(err, httpServer.Close()))

@@ -59,6 +59,10 @@ func (m *callMetrics) countOutcomes(outcomes []api.Outcome) {
 	}
 }
 
+func (m *callMetrics) countOutcome(outcome *api.Outcome) {
+	m.outcomes.WithLabelValues(classifyOutcome(outcome)).Inc()
+}
+
 func classifyOutcome(outcome *api.Outcome) string {
 	if outcome.Repeated {
 		return "repeated"

@@ -97,7 +97,25 @@ func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange
 func (s *Server) servePayerRoute(ctx context.Context, current *route, writer http.ResponseWriter, request *http.Request) error {
 	x := &exchange{writer: writer, request: request, caller: getCaller(ctx)}
 	x.attempt.CheckCaller = x.caller.CheckToken
+	if current.isBatch {
+		return s.serveBatchRoute(ctx, current, x)
+	}
 	return x.convertError(s.receiveRequest(ctx, current, x, func(ctx context.Context) error { return s.routeToPayer(ctx, current, x) }))
+}
+
+// serveBatchRoute writes the response after the batch has released its budgets, because the caller decides how long that takes.
+func (s *Server) serveBatchRoute(ctx context.Context, current *route, x *exchange) error {
+	writer := x.writer
+	buffer := &responseBuffer{election.Response{Header: writer.Header()}}
+	err := s.receiveRequest(ctx, current, x, func(ctx context.Context) error {
+		x.writer = buffer
+		return s.routeToPayer(ctx, current, x)
+	})
+	if err != nil {
+		return x.convertError(err)
+	}
+	s.batchResponses.writeResponse(writer, buffer.response.Status, buffer.response.Body)
+	return nil
 }
 
 // routeToPayer runs the endpoint at the gateway that pays, and again at the next one after a takeover.

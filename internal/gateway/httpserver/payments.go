@@ -111,12 +111,15 @@ func (s *Server) executeSingle(ctx context.Context, x *exchange, submitted *tran
 	if err != nil {
 		return err
 	}
-	status := http.StatusOK
-	if outcomes[0].Position == nil {
-		status = http.StatusConflict
-	}
-	writeBody(x.writer, status, &outcomes[0])
+	writeBody(x.writer, getOutcomeStatus(&outcomes[0]), &outcomes[0])
 	return nil
+}
+
+func getOutcomeStatus(outcome *api.Outcome) int {
+	if outcome.Position == nil {
+		return http.StatusConflict
+	}
+	return http.StatusOK
 }
 
 func (s *Server) submitBatch(ctx context.Context, x *exchange) error {

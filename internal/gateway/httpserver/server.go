@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -46,6 +48,8 @@ const (
 	// decodedBudget bounds that of the decoded ones, which take several times as much memory. The others wait,
 	// so an overloaded gateway does not decode batches only to refuse them.
 	decodedBudget = maxBatchBodySize
+	// responseBudget bounds the total size of the responses to batches that their callers have not read.
+	responseBudget = 2 * batchBudget
 
 	readsPerSecond    = 5000
 	receiptsPerSecond = 200
@@ -98,11 +102,13 @@ type Server struct {
 	ReadLimit, ReceiptLimit *rate.Limiter
 
 	*listeners
+	poller         *poller.Poller
 	metrics        *callMetrics
 	receiptCalls   *semaphore.Weighted
 	receiptWorkers *workerpool.Pool
 	batchBytes     *semaphore.Weighted
 	decodedBytes   *semaphore.Weighted
+	batchResponses *unsentResponses
 	streamSlots    *semaphore.Weighted
 	statementSlots *semaphore.Weighted
 }
@@ -114,7 +120,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	receiptsBusy := api.NewOverloadedError(fmt.Errorf("%d requests are reading blocks for receipts", receiptWorkerCount))
-	return &Server{
+	server := &Server{
 		Config:         config,
 		ReadLimit:      rate.NewLimiter(readsPerSecond, readsPerSecond/10),
 		ReceiptLimit:   rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10),
@@ -124,9 +130,16 @@ func Listen(config Config) (*Server, error) {
 		receiptWorkers: workerpool.New(receiptWorkerCount, receiptsBusy),
 		batchBytes:     semaphore.NewWeighted(batchBudget),
 		decodedBytes:   semaphore.NewWeighted(decodedBudget),
+		batchResponses: &unsentResponses{maxSize: responseBudget},
 		streamSlots:    semaphore.NewWeighted(maxStreams),
 		statementSlots: semaphore.NewWeighted(maxStatements),
-	}, nil
+	}
+	server.poller, err = server.newPoller()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners())
+	}
+	registerPollerMetrics(config.Health.Metrics, server.poller)
+	return server, nil
 }
 
 // endpoint serves one route. ctx ends after the caller's timeout. If it returns an error, it has not
@@ -180,13 +193,13 @@ func (s *Server) newHandler() http.Handler {
 		recordCall := s.metrics.newCallRecorder(current.pattern)
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			logged := &loggedWriter{ResponseWriter: writer, log: s.AccessLog, request: request, start: time.Now()}
-			// A proxy's cache would repeat a 404 that is no longer true, and show a payment without checking a token.
-			writer.Header().Set("Cache-Control", "no-store")
 			if err := s.serveRoute(&current, logged, request); err != nil {
 				discardRefusedBody(request, err)
 				writeError(logged, err)
 			}
 			recordCall(logged.status, time.Since(logged.start))
+			// A standby gains nothing from groups, because it forwards each request.
+			s.poller.Adopt(writer, request, logged.caller != nil && isUploaded(request) && s.Elector.GetRoute().Term != nil)
 		})
 	}
 	standbyHandler := s.newStandbyHandler()

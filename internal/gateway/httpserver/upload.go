@@ -48,6 +48,12 @@ func (u *upload) Read(buffer []byte) (int, error) {
 		"the body did not arrive within %v, or paused for %v; nothing was sent, so retry: %v", transferTimeout, bodyIdleTimeout, err))
 }
 
+// isUploaded reports whether the body of request is an upload that has been read to its end.
+func isUploaded(request *http.Request) bool {
+	body, isUpload := request.Body.(*upload)
+	return isUpload && body.isComplete
+}
+
 // limitDiscarding bounds the time for which the server reads the rest of a body after its answer.
 func (u *upload) limitDiscarding() {
 	if !u.isComplete {

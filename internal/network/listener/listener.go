@@ -41,7 +41,15 @@ func (c *pooledConnection) Close() error {
 // CloseWrite lets net/http deliver an error response to a caller that is still sending.
 func (c *pooledConnection) CloseWrite() error { return c.getTCP().CloseWrite() }
 
-func (c *pooledConnection) getTCP() *net.TCPConn { return c.Conn.(*net.TCPConn) }
+// NetConn returns the connection of the inner listener.
+func (c *pooledConnection) NetConn() net.Conn { return c.Conn }
+
+func (c *pooledConnection) getTCP() *net.TCPConn {
+	if wrapper, isWrapper := c.Conn.(interface{ GetTCP() *net.TCPConn }); isWrapper {
+		return wrapper.GetTCP()
+	}
+	return c.Conn.(*net.TCPConn)
+}
 
 type connectionKey struct{}
 

@@ -1,0 +1,179 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/httpserver/poller"
+	"mirova.example/viewsync/internal/payments/api"
+)
+
+// readLeadTime covers the granularity of timers, and the work between reading a request and its being ready to sign.
+const readLeadTime = 2 * time.Millisecond
+
+// newPoller returns the poller that serves single payments in groups.
+func (s *Server) newPoller() (*poller.Poller, error) {
+	routes := s.listRoutes()
+	single := &routes[slices.IndexFunc(routes, func(current route) bool { return current.pattern == "POST "+api.PaymentsPath })]
+	recordCall := s.metrics.newCallRecorder(single.pattern)
+	return poller.New(poller.Config{
+		Path: api.PaymentsPath, HeaderNames: []string{"Authorization", api.FenceHeader, api.BatchSequenceHeader, api.BusinessDayHeader},
+		MaxHeaderSize: maxHeaderSize, MaxBodySize: maxBodySize, IdleTimeout: idleTimeout, WriteTimeout: transferTimeout,
+		GetNextReadTime: s.getNextReadTime,
+		ServeGroup: func(ctx context.Context, requests *poller.Group) {
+			group := &paymentGroup{Group: requests, server: s, route: single, recordCall: recordCall}
+			group.authorizeAndServe(ctx)
+		},
+	})
+}
+
+func (s *Server) getNextReadTime() time.Time {
+	term := s.Elector.GetRoute().Term
+	if term == nil {
+		return time.Time{}
+	}
+	return term.GetNextSendTime().Add(-readLeadTime)
+}
+
+// paymentGroup serves single payments that differ only in their bodies, with one authorization, context and submission.
+type paymentGroup struct {
+	*poller.Group
+	server     *Server
+	route      *route
+	recordCall func(status int, duration time.Duration)
+	// common is the exchange of each request, without its writer and body.
+	common exchange
+	// individuals counts the goroutines of serveAlone.
+	individuals sync.WaitGroup
+}
+
+// authorizeAndServe releases the requests if their token, parameters or headers are refused, so that net/http reports why.
+func (g *paymentGroup) authorizeAndServe(ctx context.Context) {
+	groupRoute := *g.route
+	groupRoute.serveAtPayer = nil
+	groupRoute.serve = g.servePayments
+	request := (&http.Request{Method: http.MethodPost, URL: &url.URL{Path: api.PaymentsPath, RawQuery: g.Query}, Header: g.Header}).WithContext(ctx)
+	err := g.server.serveRoute(&groupRoute, &loggedWriter{ResponseWriter: newResponseBuffer(), request: request}, request)
+	if err == nil {
+		return
+	}
+	for index := range g.Requests {
+		g.Requests[index].Release()
+	}
+}
+
+func (g *paymentGroup) servePayments(ctx context.Context, _ http.ResponseWriter, request *http.Request) error {
+	attempt, err := parseAttempt(request)
+	if err != nil {
+		return err
+	}
+	g.common = exchange{request: request, caller: getCaller(ctx), attempt: attempt}
+	g.common.attempt.CheckCaller = g.common.caller.CheckToken
+	term := g.server.Elector.GetRoute().Term
+	rows := make([]dispatch.Row, 0, len(g.Requests))
+	members := make([]groupMember, 0, len(g.Requests))
+	decoded := &transfers{payments: make([]api.Payment, 1), rows: make([]dispatch.Row, 1)}
+	for index := range g.Requests {
+		current := &g.Requests[index]
+		if term != nil && g.parsePlainPayment(current.Body, decoded) {
+			rows = append(rows, decoded.rows[0])
+			members = append(members, groupMember{current, decoded.payments[0].ID})
+		} else {
+			g.serveAlone(ctx, current, false)
+		}
+	}
+	if len(rows) > 0 {
+		g.submitRows(ctx, term, rows, members)
+	}
+	g.individuals.Wait()
+	return nil
+}
+
+// groupMember is a request whose payment is submitted with the others.
+type groupMember struct {
+	request   *poller.Request
+	paymentID string
+}
+
+// parsePlainPayment sets the only row of decoded, and reports whether body is a valid payment that is no return.
+func (g *paymentGroup) parsePlainPayment(body []byte, decoded *transfers) bool {
+	submitted := &decoded.payments[0]
+	*submitted = api.Payment{}
+	if api.DecodeRequest(body, submitted) != nil || submitted.IsReturn() {
+		return false
+	}
+	return decoded.parseRow(0, g.server.Currency, false) == nil && decoded.rows[0].ValidateNewID() == nil
+}
+
+func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows []dispatch.Row, members []groupMember) {
+	headers := map[int]*poller.ResponseHeader{}
+	var encoder api.OutcomeEncoder
+	var body []byte
+	term.SubmitEach(ctx, rows, &g.common.attempt, func(index int, result *dispatch.Outcome, err error) {
+		request := members[index].request
+		if err != nil {
+			g.handleError(ctx, request, err)
+			return
+		}
+		outcome := newOutcome(members[index].paymentID, result)
+		g.server.metrics.countOutcome(&outcome)
+		status := getOutcomeStatus(&outcome)
+		if headers[status] == nil {
+			buffer := newResponseBuffer()
+			writeContent(buffer, status, "application/json", nil)
+			headers[status] = convertHeader(buffer)
+		}
+		body = append(encoder.AppendOutcome(body[:0], &outcome), '\n')
+		g.sendResponse(request, status, headers[status], body)
+	})
+}
+
+func (g *paymentGroup) handleError(ctx context.Context, request *poller.Request, err error) {
+	if errors.Is(err, dispatch.ErrSubmitAlone) || errors.Is(err, dispatch.ErrTermEnded) {
+		g.serveAlone(ctx, request, dispatch.IsOutcomeUnknown(err))
+	} else {
+		g.runExchange(request, func(*exchange) error { return err })
+	}
+}
+
+// serveAlone starts the ordinary endpoint for request.
+func (g *paymentGroup) serveAlone(ctx context.Context, request *poller.Request, mayHaveExecuted bool) {
+	g.individuals.Go(func() {
+		g.runExchange(request, func(x *exchange) error {
+			x.mayHaveExecuted = mayHaveExecuted
+			return g.server.routeToPayer(ctx, g.route, x)
+		})
+	})
+}
+
+// runExchange responds to request with what serve writes, or with its error.
+func (g *paymentGroup) runExchange(request *poller.Request, serve func(*exchange) error) {
+	buffer := newResponseBuffer()
+	x := g.common
+	x.writer = buffer
+	x.body = request.Body
+	err := serve(&x)
+	if err != nil {
+		writeError(buffer, g.server.explainRemoval(x.convertError(err)))
+	}
+	g.sendResponse(request, buffer.response.Status, convertHeader(buffer), buffer.response.Body)
+}
+
+// convertHeader adds the headers of every response to those in buffer.
+func convertHeader(buffer *responseBuffer) *poller.ResponseHeader {
+	setCommonHeaders(buffer.Header(), buffer.response.Status)
+	return poller.NewResponseHeader(buffer.response.Status, buffer.Header())
+}
+
+func (g *paymentGroup) sendResponse(request *poller.Request, status int, header *poller.ResponseHeader, body []byte) {
+	logged := http.Request{Method: http.MethodPost, URL: g.common.request.URL, RemoteAddr: request.GetRemoteAddress()}
+	g.server.AccessLog.RecordCall(g.StartTime, g.common.caller.TokenName, &logged, status)
+	g.recordCall(status, time.Since(g.StartTime))
+	request.Respond(header, body)
+}

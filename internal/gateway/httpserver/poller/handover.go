@@ -1,0 +1,137 @@
+package poller
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// adoptionThreshold is the number of consecutive requests for Config.Path after which a connection is adopted. An adoption
+// and its release cost about as much as a request, so a connection that alternates between routes is never adopted.
+const adoptionThreshold = 2
+
+type historyKey struct{}
+
+// history describes the requests that the http.Server has read from a connection since it accepted it.
+type history struct {
+	consecutiveCount int
+}
+
+// returnedConnection gives the http.Server the input that the poller has read and not served.
+type returnedConnection struct {
+	net.Conn
+	input []byte
+}
+
+func (c *returnedConnection) Read(buffer []byte) (int, error) {
+	if len(c.input) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	size := copy(buffer, c.input)
+	c.input = c.input[size:]
+	return size, nil
+}
+
+// CloseWrite lets net/http deliver an error response to a caller that is still sending.
+func (c *returnedConnection) CloseWrite() error {
+	if secured, isTLS := c.Conn.(*tls.Conn); isTLS {
+		return secured.CloseWrite()
+	}
+	return findSocket(c.Conn).GetTCP().CloseWrite()
+}
+
+// returnedTLSConnection makes net/http set Request.TLS.
+type returnedTLSConnection struct{ *returnedConnection }
+
+func (c returnedTLSConnection) ConnectionState() tls.ConnectionState {
+	return c.Conn.(*tls.Conn).ConnectionState()
+}
+
+// unwrapConnection treats a connection that has never been adopted as one that has returned without input.
+func unwrapConnection(accepted net.Conn) *returnedConnection {
+	switch accepted := accepted.(type) {
+	case *returnedConnection:
+		return accepted
+	case returnedTLSConnection:
+		return accepted.returnedConnection
+	}
+	return &returnedConnection{Conn: accepted}
+}
+
+// AddToContext must be called by the ConnContext of the http.Server. It also returns the connection as it was first accepted.
+func AddToContext(ctx context.Context, accepted net.Conn) (context.Context, net.Conn) {
+	return context.WithValue(ctx, historyKey{}, &history{}), unwrapConnection(accepted).Conn
+}
+
+// Adopt ends each handler of the http.Server, and takes the connection if its recent requests suit the poller. isEligible
+// means that the body has been read, and that the complete response has been written with a Content-Length.
+func (p *Poller) Adopt(writer http.ResponseWriter, request *http.Request, isEligible bool) {
+	recent := request.Context().Value(historyKey{}).(*history)
+	isPolledRoute := request.Method == http.MethodPost && request.URL.Path == p.config.Path && request.ContentLength > 0
+	isPersistent := request.ProtoAtLeast(1, 1) && !request.Close && writer.Header().Get("Connection") == ""
+	if !isSupported || !isEligible || !isPolledRoute || !isPersistent || request.Header.Get("Expect") != "" {
+		recent.consecutiveCount = 0
+		return
+	}
+	recent.consecutiveCount++
+	controller := http.NewResponseController(writer)
+	if recent.consecutiveCount < adoptionThreshold || controller.Flush() != nil {
+		return
+	}
+	hijacked, buffered, err := controller.Hijack()
+	if err != nil {
+		return
+	}
+	returned := unwrapConnection(hijacked)
+	input, _ := buffered.Peek(buffered.Reader.Buffered()) // Those bytes are in the buffer.
+	adopted := &connection{
+		poller: p, stream: returned.Conn, socket: findSocket(returned.Conn), remoteAddress: request.RemoteAddr,
+		input: slices.Concat(input, returned.input), waitStartTime: time.Now(), isNew: true,
+	}
+	adopted.mutex.Lock()
+	defer adopted.mutex.Unlock()
+	if len(adopted.input) <= p.config.MaxBodySize && adopted.socket.detach() == nil {
+		p.watchConnection(adopted)
+	}
+	if !adopted.isWatched {
+		adopted.release()
+	}
+}
+
+func (p *Poller) returnConnection(returned *returnedConnection) {
+	var accepted net.Conn = returned
+	if _, isTLS := returned.Conn.(*tls.Conn); isTLS {
+		accepted = returnedTLSConnection{returned}
+	}
+	transport := findSocket(returned.Conn)
+	if transport.attach() == nil && transport.flushUnsent(p.config.WriteTimeout) == nil {
+		select {
+		case p.released <- accepted:
+			return
+		case <-p.closed:
+		}
+	}
+	_ = returned.Close() // The caller retries after any failure.
+}
+
+// Accept implements net.Listener.
+func (p *Poller) Accept() (net.Conn, error) {
+	select {
+	case accepted := <-p.released:
+		return accepted, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close implements net.Listener. It does not stop Run.
+func (p *Poller) Close() error {
+	p.closeOnce.Do(func() { close(p.closed) })
+	return nil
+}
+
+// Addr implements net.Listener.
+func (*Poller) Addr() net.Addr { return &net.TCPAddr{} }
