@@ -124,7 +124,7 @@ func getOutcomeStatus(outcome *api.Outcome) int {
 
 func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 	bodySize := int64(len(x.body))
-	if s.decodedBytes.Acquire(ctx, bodySize) != nil {
+	if acquireInTime(ctx, s.decodedBytes, bodySize) != nil {
 		return api.NewOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
 	}
 	releaseDecodedBytes := sync.OnceFunc(func() { s.decodedBytes.Release(bodySize) })

@@ -107,10 +107,10 @@ func (p *Poller) readConnections(reader *requestReader, now time.Time) (readyCou
 // waitForTick follows a tick that has found readyCount connections, elapsed after the previous one.
 func (p *Poller) waitForTick(readyCount int, elapsed time.Duration) {
 	delay := min(time.Until(p.config.GetNextReadTime()), maxInterval)
-	switch {
-	case readyCount == maxReadyCount:
+	switch readyCount {
+	case maxReadyCount:
 		runtime.Gosched()
-	case readyCount == 0:
+	case 0:
 		p.ready.waitForInput()
 	default:
 		fillTime := min(elapsed, maxInterval) * targetReadyCount / time.Duration(readyCount)

@@ -1,0 +1,26 @@
+# Single payments in groups
+
+**Problem.** One HTTP request for each payment cost a gateway 145 to 217 µs, against a floor of 35: one read, one write and the cost of a payment in a batch.
+The rest was a goroutine, contexts, timers and thread wake-ups for each request.
+
+| Option | Result |
+|---|---|
+| Lean `net/http` | 113 µs in an earlier study's stub; not built |
+| fasthttp's server | 85 to 91 µs in that stub, because it keeps the wake-ups; not built |
+| `net/http` with reads released once a tick | Not measured. `net/http` alone took 33 µs in that study's profile |
+| **fasthttp's header codecs under a poller** | Chosen |
+
+`net/http` still accepts every connection and serves every route. After two consecutive single payments, the poller takes the connection, with its TLS state, out of the runtime's
+network poller. It reads all its connections just before the gateway signs. Requests with equal tokens and parameters share one authorization and one submission. Any other input
+returns the connection to `net/http`. An invalid, stale or contended payment runs the ordinary endpoint on a goroutine of its own. Standbys and callers without keep-alive gain nothing.
+
+**Measurement.** Four replicas and `bench --gateways --rate 8000 --request-size 1` shared four cores, with plain HTTP and tmpfs. The cost is the CPU time of the gateway's process minus a follower's.
+In one run each, v0.4.0 had 145 µs and a p99 of 22 ms, and this version 67 µs and 11 ms. That includes the faster dispatcher and indexes; the poller's gain by itself was not measured.
+In the profile, the poller takes 10 µs and the groups 28, of which 11 are the write.
+
+**JSON by itself** (`BenchmarkCodec`, one run). Encoding an outcome fell from 1.35 to 0.24 µs. Decoding a payment fell only from 1.04 to 0.97 µs, although a prototype without reflection had 0.5 to 0.7.
+The benchmark's rows are equal, which favors the string cache of json/v2.
+
+**Wrong guess.** The first version adopted only connections without buffered input. A caller that sends its next request at once often has some, and so stayed with `net/http`.
+
+**H1016.** A batch held its budget until its caller had read the response. The response is now written afterwards, and beyond 128 MiB of unread responses the oldest write is aborted.
