@@ -36,7 +36,11 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	gateways []*api.Client
+	// streams has an element for each gateway.
+	streams  []*multiplexerOpener
 	currency payment.Currency
+	// payCallCount counts the calls of Pay that are in progress.
+	payCallCount atomic.Int64
 	// failureCount selects the gateway of the next attempt.
 	failureCount atomic.Uint64
 }
@@ -84,11 +88,12 @@ func newClient(currency payment.Currency, gatewayURLs []string, newGateway func(
 			return nil, err
 		}
 		c.gateways = append(c.gateways, gateway)
+		c.streams = append(c.streams, newMultiplexerOpener(gateway))
 	}
 	return c, nil
 }
 
-// Close closes the idle connections.
+// Close closes the idle connections. A payment stream closes itself two seconds after its last payment.
 func (c *Client) Close() {
 	for _, gateway := range c.gateways {
 		gateway.Close()

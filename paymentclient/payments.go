@@ -53,8 +53,23 @@ func convertOutcome(received api.Outcome) Outcome {
 }
 
 // Pay returns the outcome of transfer once it is saved. A rejection is an outcome, not an error.
+// Many concurrent calls share one payment stream, if the gateway has that endpoint and no proxy buffers it.
 func (c *Client) Pay(ctx context.Context, transfer payment.Transfer) (Outcome, error) {
-	return getOnlyOutcome(c.PayBatch(ctx, []payment.Transfer{transfer}))
+	callCount := c.payCallCount.Add(1)
+	defer c.payCallCount.Add(-1)
+	mayHaveExecuted := false
+	if callCount >= minStreamedCalls {
+		outcome, err := c.streamTransfer(ctx, transfer)
+		if err == nil {
+			return outcome, nil
+		}
+		mayHaveExecuted = !errors.Is(err, errNotStreamed) && api.IsRetryable(err)
+	}
+	outcome, err := getOnlyOutcome(c.PayBatch(ctx, []payment.Transfer{transfer}))
+	if mayHaveExecuted && errors.Is(err, ErrRefused) {
+		return Outcome{}, fmt.Errorf("%w: the payment stream failed, and so did the resend: %s", ErrOutcomeUnknown, err.Error())
+	}
+	return outcome, err
 }
 
 func getOnlyOutcome(outcomes []Outcome, err error) (Outcome, error) {

@@ -43,11 +43,13 @@ func (c *Client) retryRequest(ctx context.Context, request *api.Request) (mayHav
 func (c *Client) sendAttempt(ctx context.Context, request *api.Request, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	// The gateway's own timeout comes first, so that a working gateway names the cause.
 	deadline, _ := ctx.Deadline()
-	request.SetParameter("timeout_ms", strconv.FormatInt(max(1, time.Until(deadline).Milliseconds()*4/5), 10))
+	request.SetParameter("timeout_ms", strconv.FormatInt(max(1, getGatewayTimeout(time.Until(deadline)).Milliseconds()), 10))
 	return c.sendToSelectedGateway(func(gateway *api.Client) error { return gateway.Send(ctx, request) })
 }
+
+// getGatewayTimeout ends before timeout, so that a working gateway names the cause.
+func getGatewayTimeout(timeout time.Duration) time.Duration { return timeout * 4 / 5 }
 
 // sendToSelectedGateway selects the next gateway after each failure that another gateway may not have. After a
 // refusal, which had no effect, it sends to that gateway at once, until each has refused.

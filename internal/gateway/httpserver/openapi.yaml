@@ -123,6 +123,36 @@ paths:
         "412": {$ref: "#/components/responses/StaleFence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/payment-stream:
+    post:
+      operationId: submitPaymentStream
+      x-scope: pay
+      summary: Submit one payment a line, and receive one response a line while the upload continues
+      description: |
+        Each line of the request is a Payment, with an optional fencing token in the field fence. Each line that
+        is not blank gets an Outcome or a LineError, in order. After a break, resend every line without an Outcome.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fence"
+        - name: order
+          in: query
+          description: With strict, the first line that fails ends the stream. With none, lines may execute in any order.
+          schema: {type: string, enum: [sequential, strict, none], default: sequential}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: One Outcome or LineError a line.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/x-ndjson:
+              schema: {type: string, format: binary}
+        4XX: {$ref: "#/components/responses/Error"}
+        5XX: {$ref: "#/components/responses/Error"}
   /v1/payments/{id}:
     get:
       operationId: getPayment
@@ -869,6 +899,17 @@ components:
         repeated:
           type: boolean
           description: At most one outcome of a payment has false, the first for a call that was waiting when it executed.
+    LineError:
+      description: The response to a line of a payment stream that has no outcome, or the cause of the stream's early end.
+      type: object
+      required: [http_status, code, message]
+      properties:
+        line: {type: integer, description: Counts the lines of the request from 1. It is absent if the stream has ended.}
+        id: {$ref: "#/components/schemas/PaymentID"}
+        http_status: {type: integer, description: "The status that a single request would get, with this code and message."}
+        code: {type: string}
+        message: {type: string}
+        fence: {type: string, description: The fencing token for the resend.}
     OrderedPayment:
       type: object
       required: [sequence, index, member, id, debtor, creditor, amount, currency, reference, status]

@@ -34,6 +34,8 @@ type exchange struct {
 	route   election.Route
 	// mayHaveExecuted means that an earlier run may have changed the ledger, so no response may deny an effect.
 	mayHaveExecuted bool
+	// prepareRun, unless it is nil, precedes each run of routeToPayer, once route is set.
+	prepareRun func() error
 }
 
 func (x *exchange) hasScope(scope access.Scope) bool {
@@ -124,6 +126,11 @@ func (s *Server) routeToPayer(ctx context.Context, current *route, x *exchange) 
 		var err error
 		var mustRepeat bool
 		x.route = s.Elector.GetRoute()
+		if x.prepareRun != nil {
+			if err := x.prepareRun(); err != nil {
+				return err
+			}
+		}
 		if x.route.Peer != nil {
 			mustRepeat, err = x.forwardRequest(ctx)
 		} else {

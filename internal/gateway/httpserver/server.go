@@ -111,6 +111,9 @@ type Server struct {
 	batchResponses *unsentResponses
 	streamSlots    *semaphore.Weighted
 	statementSlots *semaphore.Weighted
+
+	paymentStreamSlots *semaphore.Weighted
+	streamUploadBytes  *semaphore.Weighted
 }
 
 // Listen binds the addresses in config. The caller must then call Run.
@@ -133,6 +136,9 @@ func Listen(config Config) (*Server, error) {
 		batchResponses: &unsentResponses{maxSize: responseBudget},
 		streamSlots:    semaphore.NewWeighted(maxStreams),
 		statementSlots: semaphore.NewWeighted(maxStatements),
+
+		paymentStreamSlots: semaphore.NewWeighted(maxPaymentStreams),
+		streamUploadBytes:  semaphore.NewWeighted(streamUploadBudget),
 	}
 	server.poller, err = server.newPoller()
 	if err != nil {
@@ -165,6 +171,7 @@ func (s *Server) listRoutes() []route {
 	return []route{
 		{pattern: "POST /v1/payments", scope: access.ScopePay, serveAtPayer: s.submitPayment, parameters: fence},
 		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serveAtPayer: s.submitBatch, parameters: fence, isBatch: true},
+		{pattern: "POST " + api.PaymentStreamPath, scope: access.ScopePay, serve: s.servePaymentStream, parameters: []string{api.OrderParameter}},
 		{pattern: "POST /v1/payments/{id}/cancellation", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},
 		{pattern: "POST /v1/cancellations", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},
 		{pattern: "GET /v1/payments", scope: access.ScopeReadOwn, serveAtPayer: s.getPayment, parameters: []string{"id", "uetr", fenceParameter}},

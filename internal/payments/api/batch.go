@@ -11,25 +11,49 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+const batchPrefix = `{"payments":[`
+
 // EncodedBatch is a Batch as JSON. Its requests are the attempts of one submission, and may not be concurrent.
 type EncodedBatch struct {
 	body       []byte
 	paymentIDs []string
+	// paymentEnds holds the offset in body after each payment.
+	paymentEnds []int
 	// header is shared by the attempts, so that all refuse the same rows.
 	header http.Header
 }
 
 // EncodeBatch returns the body of the request that submits payments.
 func EncodeBatch(payments []Payment) (EncodedBatch, error) {
-	body, err := json.Marshal(Batch{Payments: payments})
-	batch := EncodedBatch{body: body, paymentIDs: make([]string, len(payments)), header: http.Header{}}
+	const typicalPaymentSize = 256
+	body := bytes.NewBuffer(make([]byte, 0, len(payments)*typicalPaymentSize))
+	body.WriteString(batchPrefix)
+	batch := EncodedBatch{paymentIDs: make([]string, len(payments)), paymentEnds: make([]int, len(payments)), header: http.Header{}}
 	for index := range payments {
+		if index > 0 {
+			body.WriteByte(',')
+		}
+		if err := json.MarshalWrite(body, &payments[index]); err != nil {
+			return EncodedBatch{}, err
+		}
 		batch.paymentIDs[index] = payments[index].ID
+		batch.paymentEnds[index] = body.Len()
 	}
+	body.WriteString("]}")
+	batch.body = body.Bytes()
 	if len(payments) > 1 {
 		batch.header.Set(BatchSequenceHeader, "0")
 	}
-	return batch, err
+	return batch, nil
+}
+
+// GetLines returns the payments, of which there must be one, as lines of a payment stream.
+func (b EncodedBatch) GetLines() []byte {
+	lines := bytes.Clone(b.body)
+	for _, end := range b.paymentEnds {
+		lines[end] = '\n'
+	}
+	return lines[len(batchPrefix) : len(lines)-1]
 }
 
 // GetSize returns the size of the body in bytes.

@@ -220,7 +220,7 @@ func (c *Client) fetchResponse(ctx context.Context, request *Request) (response,
 
 // exchangeMessages sends one HTTP request. With an *Error, it also returns the response.
 func (c *Client) exchangeMessages(ctx context.Context, request *Request, header http.Header, body []byte) (response, error) {
-	opened, err := c.sendRequest(ctx, request.Method, request.getTarget(), header, body)
+	opened, err := c.sendRequest(ctx, request.Method, request.getTarget(), header, bytes.NewReader(body))
 	if err != nil {
 		return response{}, err
 	}
@@ -247,8 +247,8 @@ func (c *Client) OpenDownload(ctx context.Context, path string) (io.ReadCloser, 
 	return nil, cmp.Or(err, received.getFailure(http.MethodGet), received.newInvalidError("expected status 200"))
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
+func (c *Client) sendRequest(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
 	if err != nil {
 		return nil, err
 	}

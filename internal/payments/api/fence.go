@@ -7,14 +7,18 @@ import (
 	"net/http"
 )
 
+func (c *Client) getFencingToken() string {
+	if token := c.fencingToken.Load(); token != nil {
+		return *token
+	}
+	return InitialFencingToken
+}
+
 // sendFenced sends a request that may change state, with the latest fencing token, and resends it while the gateway
 // responds with a newer one. Nobody resends a copy that arrives after the caller has given up, so such a copy cannot
 // pass a later refusal record. sendFenced updates header for the later attempts of the request.
 func (c *Client) sendFenced(ctx context.Context, request *Request, header http.Header, body []byte) (response, error) {
-	header.Set(FenceHeader, InitialFencingToken)
-	if token := c.fencingToken.Load(); token != nil {
-		header.Set(FenceHeader, *token)
-	}
+	header.Set(FenceHeader, c.getFencingToken())
 	mayHaveExecuted := false
 	for {
 		received, err := c.exchangeMessages(ctx, request, header, body)

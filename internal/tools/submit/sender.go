@@ -40,10 +40,11 @@ type preparedBatch struct {
 	body     api.EncodedBatch
 }
 
-// sentBatch is a batch with the gateway's response, which is nil if no row was sent.
+// sentBatch is a batch with the gateway's response or, from a payment stream, its outcomes. It has neither if no row was sent.
 type sentBatch struct {
 	payments []paymentfile.Payment
 	response *api.BatchAnswer
+	outcomes []api.Outcome
 }
 
 func prepareBatch(rows []paymentfile.Payment, currency payment.Currency) (preparedBatch, error) {
@@ -111,7 +112,7 @@ func (s *sender) sendBatch(ctx context.Context, batch preparedBatch, emit func(s
 		return describeMissingOutcomes(batch.payments, err)
 	}
 	if response != nil {
-		return emit(sentBatch{batch.payments, response})
+		return emit(sentBatch{payments: batch.payments, response: response})
 	}
 	for half := range slices.Chunk(batch.payments, (len(batch.payments)+1)/2) {
 		part, err := prepareBatch(half, s.currency)
@@ -127,6 +128,7 @@ func (s *sender) sendBatch(ctx context.Context, batch preparedBatch, emit func(s
 
 // collectOutcomes returns the outcome of each row of batch.
 func (s *sender) collectOutcomes(ctx context.Context, batch sentBatch) (sent []api.Outcome, err error) {
+	sent = batch.outcomes
 	if batch.response != nil {
 		if sent, err = batch.response.DecodeOutcomes(); err != nil {
 			return nil, err

@@ -5,6 +5,7 @@
 package submit
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -111,15 +112,15 @@ type Batch struct {
 // Send submits the payments and calls report for each batch, in file order. It gives up once a batch
 // has had no outcome for timeout.
 //
-// Reading and encoding, sending, and decoding and reporting overlap, but only one batch is at the
-// gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
+// Reading and encoding, sending, and decoding and reporting overlap. Without a payment stream, only one batch is at
+// the gateway at a time: a later one could otherwise overtake a batch that was refused or lost.
 func (f *File) Send(ctx context.Context, gateway *api.Client, epochs *protocol.Epochs, timeout time.Duration, report func(Batch) error) error {
 	s := &sender{gateway: gateway, epochs: epochs, currency: f.options.Currency, timeout: timeout, maxBodySize: math.MaxInt}
 	if err := s.checkIDs(ctx, f, selectAll); err != nil {
 		return fmt.Errorf("%w; nothing was sent", err)
 	}
 	sendBatches := func(ctx context.Context, emit func(sentBatch) error) error {
-		return pipeline.Run(ctx, 0, f.readBatches, func(batch preparedBatch) error { return s.sendBatch(ctx, batch, emit) })
+		return f.sendBatches(ctx, newStreamSender(ctx, s, emit))
 	}
 	err := pipeline.Run(ctx, 0, sendBatches, func(batch sentBatch) error {
 		outcomes, err := s.collectOutcomes(ctx, batch)
@@ -134,11 +135,24 @@ func (f *File) Send(ctx context.Context, gateway *api.Client, epochs *protocol.E
 	return err
 }
 
+// sendBatches finishes the batches that precede a failure to read the file, and then returns that failure.
+func (f *File) sendBatches(ctx context.Context, s *streamSender) error {
+	var readError error
+	readBatches := func(ctx context.Context, emit func(preparedBatch) error) error {
+		readError = f.readBatches(ctx, emit)
+		return nil
+	}
+	if err := pipeline.Run(ctx, 0, readBatches, func(batch preparedBatch) error { return s.addBatch(ctx, batch) }); err != nil {
+		return err
+	}
+	return cmp.Or(s.finishBatches(ctx, 0), readError)
+}
+
 func describeMissingOutcomes(payments []paymentfile.Payment, cause error) error {
 	return fmt.Errorf("no outcome from line %d on; running the command again resumes safely: %w", payments[0].Line, cause)
 }
 
-// maxBatchSize bounds the sum of estimateRowSize over a batch, and so the memory: three batches are in progress, each also as JSON.
+// maxBatchSize bounds the sum of estimateRowSize over a batch, and so the memory: two batches and those on the stream are in progress, each also as JSON.
 const maxBatchSize = 768 << 10
 
 // estimateRowSize returns the approximate size of row as JSON.
