@@ -80,7 +80,7 @@ func setContentType(writer http.ResponseWriter, contentType string) {
 }
 
 func writeBody(writer http.ResponseWriter, status int, body any) {
-	writeContent(writer, status, "application/json", api.AppendResponse(nil, body))
+	writeContent(writer, status, "application/json", api.AppendJSONLine(nil, body))
 }
 
 // writeContent states the size of content, so that a proxy which speaks HTTP/1.0 detects a truncation. It ignores

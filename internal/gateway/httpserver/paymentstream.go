@@ -191,7 +191,7 @@ func (p *paymentStream) writeGroups(groups <-chan *lineGroup) error {
 	}
 	failure := newLineError(cause)
 	failure.Message += "; the stream has ended, and its lines without a response have had no effect"
-	return p.writeOutput(appendJSONLine(nil, failure))
+	return p.writeOutput(api.AppendJSONLine(nil, failure))
 }
 
 func (p *paymentStream) writeOutput(output []byte) error {

@@ -214,9 +214,9 @@ func (p *paymentStream) routePayments(ctx context.Context, x *exchange, payments
 
 func encodePayments(payments []api.Payment) []byte {
 	if len(payments) == 1 {
-		return appendJSONLine(nil, &payments[0])
+		return api.AppendJSONLine(nil, &payments[0])
 	}
-	return appendJSONLine(nil, &api.Batch{Payments: payments})
+	return api.AppendJSONLine(nil, &api.Batch{Payments: payments})
 }
 
 // decodeForwardedOutcomes decodes the paying gateway's response to the request of newExchange.

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/semaphore"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -68,11 +66,11 @@ func newLineError(err error) *api.LineError {
 
 // encodeResponses returns one line of JSON for each of lines.
 func encodeResponses(lines []*streamLine) []byte {
-	const typicalOutcomeSize = 208
-	output := make([]byte, 0, len(lines)*typicalOutcomeSize)
+	output := make([]byte, 0, len(lines)*api.TypicalOutcomeSize)
+	var encoder api.OutcomeEncoder
 	for _, line := range lines {
 		if line.failure == nil {
-			output = appendJSONLine(output, line.outcome)
+			output = append(encoder.AppendOutcome(output, line.outcome), '\n')
 			continue
 		}
 		// Several lines may share one failure.
@@ -81,14 +79,9 @@ func encodeResponses(lines []*streamLine) []byte {
 		if payment.ValidatePaymentID(line.ID) == nil {
 			failure.ID = line.ID
 		}
-		output = appendJSONLine(output, &failure)
+		output = api.AppendJSONLine(output, &failure)
 	}
 	return output
-}
-
-func appendJSONLine(buffer []byte, value any) []byte {
-	encoded, _ := json.Marshal(value, jsontext.AllowInvalidUTF8(true)) // Every response has a JSON form.
-	return append(append(buffer, encoded...), '\n')
 }
 
 // lineReader divides the body of a payment stream into lines.

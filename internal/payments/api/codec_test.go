@@ -95,7 +95,7 @@ func requireEqualDecoding[T any](t *testing.T, body []byte) {
 	}
 }
 
-func FuzzAppendResponseEqualsLibrary(f *testing.F) {
+func FuzzAppendJSONLineEqualsLibrary(f *testing.F) {
 	f.Add("settled", uint64(1_800_000_000_123_000_000), uint64(0))
 	for bit := range 16 {
 		f.Add("<é\"\\\n\x7f\xff\u2028", uint64(bit), uint64(1)<<bit)
@@ -106,7 +106,7 @@ func FuzzAppendResponseEqualsLibrary(f *testing.F) {
 		for _, body := range []any{&first, &BatchOutcome{}, &BatchOutcome{Outcomes: []Outcome{first, first, {}, second, first}}} {
 			expected, err := json.Marshal(body, jsontext.AllowInvalidUTF8(true))
 			require.NoError(t, err)
-			require.Equal(t, string(AppendResponse(nil, body)), string(expected)+"\n")
+			require.Equal(t, string(AppendJSONLine(nil, body)), string(expected)+"\n")
 		}
 	})
 }
@@ -134,7 +134,7 @@ func BenchmarkCodec(b *testing.B) {
 	runBenchmark("decode with library", func() {
 		require.NoError(b, json.Unmarshal(body, &Batch{Payments: payments}, json.RejectUnknownMembers(true)))
 	})
-	runBenchmark("encode", func() { AppendResponse(nil, response) })
+	runBenchmark("encode", func() { AppendJSONLine(nil, response) })
 	runBenchmark("encode with library", func() {
 		_, err := json.Marshal(response)
 		require.NoError(b, err)

@@ -11,17 +11,17 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// typicalOutcomeSize is that of a settled payment whose ID is a UUID.
-const typicalOutcomeSize = 208
+// TypicalOutcomeSize is that of a settled payment whose ID is a UUID.
+const TypicalOutcomeSize = 208
 
-// AppendResponse appends the JSON form of body and a line break to buffer. It replaces invalid UTF-8.
-func AppendResponse(buffer []byte, body any) []byte {
+// AppendJSONLine appends the JSON form of body and a line break to buffer. It replaces invalid UTF-8.
+func AppendJSONLine(buffer []byte, body any) []byte {
 	var encoder OutcomeEncoder
 	switch body := body.(type) {
 	case *Outcome:
-		buffer = encoder.AppendOutcome(slices.Grow(buffer, typicalOutcomeSize), body)
+		buffer = encoder.AppendOutcome(slices.Grow(buffer, TypicalOutcomeSize), body)
 	case *BatchOutcome:
-		buffer = encoder.appendBatch(slices.Grow(buffer, typicalOutcomeSize*(len(body.Outcomes)+1)), body.Outcomes)
+		buffer = encoder.appendBatch(slices.Grow(buffer, TypicalOutcomeSize*(len(body.Outcomes)+1)), body.Outcomes)
 	default:
 		encoded, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Every body has a JSON form.
 		buffer = append(buffer, encoded...)
