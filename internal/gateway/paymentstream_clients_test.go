@@ -34,7 +34,8 @@ func (b breakingBody) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// runThroughEachProxy runs test behind nginx, and behind a full-duplex proxy that must break a stream after breakOffset bytes.
+// runThroughEachProxy runs test behind nginx, behind a proxy that hides the stream's route as a gateway of v0.4.0 lacks it,
+// and behind a full-duplex proxy that must break a stream after breakOffset bytes.
 func runThroughEachProxy(t *testing.T, breakOffset int64, test func(t *testing.T, cluster *scriptedCluster, proxyURL string)) {
 	for name, directives := range map[string]string{"nginx": "", "unbuffered nginx": "proxy_http_version 1.1; proxy_request_buffering off;"} {
 		t.Run(name, func(t *testing.T) {
@@ -42,6 +43,27 @@ func runThroughEachProxy(t *testing.T, breakOffset int64, test func(t *testing.T
 			test(t, cluster, cluster.startNginx(cluster.startPayer().baseURL, directives))
 		})
 	}
+	t.Run("unknown route", func(t *testing.T) {
+		cluster := newScriptedCluster(t)
+		target, err := url.Parse(cluster.startPayer().baseURL)
+		require.NoError(t, err)
+		var streamCount atomic.Int64
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == api.PaymentStreamPath {
+				streamCount.Add(1)
+				request.URL.Path = "/v1/unknown"
+				request.Body = http.NoBody
+				request.ContentLength = 0
+				writer.Header().Set("Connection", "close")
+			}
+			proxy.ServeHTTP(writer, request)
+		}))
+		defer server.Close()
+		defer server.CloseClientConnections()
+		test(t, cluster, server.URL)
+		require.Equal(t, streamCount.Load() > 0, true)
+	})
 	t.Run("broken stream", func(t *testing.T) {
 		cluster := newScriptedCluster(t)
 		target, err := url.Parse(cluster.startPayer().baseURL)

@@ -44,8 +44,8 @@ func (c *caller) openRawStream(parameters string) *rawStream {
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() {
-		bodyWriter.Close()
-		response.Body.Close()
+		_ = bodyWriter.Close()
+		_ = response.Body.Close()
 	})
 	require.Equal(c.t, response.StatusCode, http.StatusOK)
 	return &rawStream{t: c.t, body: bodyWriter, responses: bufio.NewReader(response.Body)}
@@ -131,7 +131,7 @@ func TestPaymentStreamRespondsInOrderDuringTheUpload(t *testing.T) {
 			stream.requireOrderedOutcomes(part)
 		}
 		stream.writeText(formatJSON(payments[0]))
-		stream.body.Close()
+		_ = stream.body.Close()
 		stream.requireLines("repeated")
 		stream.requireEnd()
 		cluster.requireTotalPaid(5000)

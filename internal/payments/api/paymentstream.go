@@ -91,7 +91,7 @@ func (c *Client) OpenPaymentStream(ctx context.Context, order StreamOrder, lineT
 	header := http.Header{FenceHeader: {stream.fence}, "Content-Type": {LinesContentType}}
 	opened, err := c.sendRequest(stream.lifetime, http.MethodPost, target, header, body)
 	if err == nil {
-		context.AfterFunc(stream.lifetime, func() { opened.Body.Close() })
+		context.AfterFunc(stream.lifetime, func() { _ = opened.Body.Close() }) // The stream has ended, whatever the error.
 		err = checkStreamHeader(opened)
 	}
 	if err != nil {
