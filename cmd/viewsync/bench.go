@@ -61,6 +61,7 @@ refusal under overload is an answer.`,
 	flags.StringVar(&options.HistoryPath, "history", "", "write every request and its outcome to this file")
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as one line of JSON")
 	flags.BoolVar(&options.UsesGateways, "gateways", false, "send each request as one HTTP call to its member's gateway")
+	flags.BoolVar(&options.UsesPaymentStreams, "stream", false, "with --gateways, send each payment as a line of its member's payment stream")
 	flags.BoolVar(&options.MovesRealMoney, "move-real-money", false, "with --gateways, allow random payments outside a trial cluster; they cannot be undone")
 	flags.StringVar(&f.shard, "shard", "0/1", "I/N: be process I of N that share the load and have equal flags")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this time, in Unix seconds or RFC 3339")

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
@@ -25,6 +26,7 @@ const (
 	batchCostTarget  = 10
 	repeatCostTarget = 15
 	singleCostTarget = 60
+	streamCostTarget = 25
 )
 
 // The gateway-cost part uses a cluster of four, in which only costPayer sends, and replica 1 leads.
@@ -87,15 +89,12 @@ func (r *runner) measureGatewayOverload(ctx context.Context) error {
 // measureGatewayCost measures the CPU time that a gateway spends on one payment sent and about one received:
 // the time of its replica's process, less that of a follower whose gateway is idle.
 func (r *runner) measureGatewayCost(ctx context.Context) error {
-	newLoad := func(rate, requestSize int) ProbeLoad {
-		return ProbeLoad{Rate: rate, RequestSize: requestSize, UsesGateways: true, IdleMembers: []int{1, 2, 3}}
-	}
-	batches := newLoad(r.Rate, r.RequestSize)
+	batches := newCostLoad(r.Rate, r.RequestSize)
 	batches.IDSeed = rand.Uint64() | 1
 	return r.runOnNewCluster(ctx, costReplicaCount, func(ctx context.Context, cluster *localcluster.Cluster) error {
 		const fillRequestSize = 1000
 		for heldCount := int64(0); heldCount < int64(r.HeldIDCount); {
-			probe, err := r.probeCluster(ctx, cluster, newLoad(0, fillRequestSize), r.scaleDuration(gatewayCostDuration))
+			probe, err := r.probeCluster(ctx, cluster, newCostLoad(0, fillRequestSize), r.scaleDuration(gatewayCostDuration))
 			if err != nil {
 				return err
 			}
@@ -109,7 +108,7 @@ func (r *runner) measureGatewayCost(ctx context.Context) error {
 		}{
 			{"a payment in a batch", batches, false, batchCostTarget},
 			{"a repeated payment in a batch", batches, true, repeatCostTarget},
-			{"a single payment", newLoad(getShare(r.Rate, busiestMemberPercent), 1), false, singleCostTarget},
+			{"a single payment", newCostLoad(getShare(r.Rate, busiestMemberPercent), 1), false, singleCostTarget},
 		} {
 			probe, err := r.probeCluster(ctx, cluster, row.load, r.scaleDuration(gatewayCostDuration))
 			if err != nil {
@@ -118,9 +117,37 @@ func (r *runner) measureGatewayCost(ctx context.Context) error {
 			if probe.Saved == 0 || row.isRepeat && probe.Repeated != probe.Saved {
 				return fmt.Errorf("cannot measure %s: %d payments were saved, of which %d were repeated", row.name, probe.Saved, probe.Repeated)
 			}
-			gatewaySeconds := probe.CPUSeconds[costPayer] - probe.CPUSeconds[costFollower]
-			r.result.addValue("Gateway CPU time of "+row.name, 1e6*gatewaySeconds/float64(probe.Saved), "µs", requireAtMost(row.target))
+			r.addGatewayCost(row.name, probe, row.target)
 		}
 		return nil
 	})
+}
+
+// newCostLoad returns a load that only costPayer sends.
+func newCostLoad(rate, requestSize int) ProbeLoad {
+	return ProbeLoad{Rate: rate, RequestSize: requestSize, UsesGateways: true, IdleMembers: []int{1, 2, 3}}
+}
+
+func (r *runner) addGatewayCost(name string, probe *Probe, target float64) {
+	gatewaySeconds := probe.CPUSeconds[costPayer] - probe.CPUSeconds[costFollower]
+	r.result.addValue("Gateway CPU time of "+name, 1e6*gatewaySeconds/float64(probe.Saved), "µs", requireAtMost(target))
+}
+
+// measurePaymentStream measures the cost of a streamed payment as measureGatewayCost does, and then the standard load.
+func (r *runner) measurePaymentStream(ctx context.Context) error {
+	err := r.runOnNewCluster(ctx, costReplicaCount, func(ctx context.Context, cluster *localcluster.Cluster) error {
+		load := newCostLoad(r.Rate, 1)
+		load.UsesPaymentStreams = true
+		probe, err := r.probeCluster(ctx, cluster, load, r.scaleDuration(gatewayCostDuration))
+		if err == nil {
+			r.addGatewayCost("a streamed payment", probe, streamCostTarget)
+		}
+		return err
+	})
+	if api.HasCode(err, api.CodeUnknownRoute) {
+		fmt.Fprintln(r.Progress, "skipped: the gateways have no payment stream")
+		return nil
+	}
+	load := ProbeLoad{Rate: r.Rate, RequestSize: 1, UsesGateways: true, UsesPaymentStreams: true}
+	return errors.Join(err, r.runLatencyProbe(ctx, "Streamed payments", load, requireAtMost(p50TargetMs), p99TargetMs))
 }

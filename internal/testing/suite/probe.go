@@ -31,9 +31,10 @@ type ProbeLoad struct {
 	// IsUniform replaces the Zipf distribution over members and accounts.
 	IsUniform bool `json:"uniform"`
 	// The remaining fields are those of bench.Options.
-	ShedsLoad   bool   `json:"sheds_load"`
-	IdleMembers []int  `json:"idle_members"`
-	IDSeed      uint64 `json:"id_seed"`
+	UsesPaymentStreams bool   `json:"uses_payment_streams"`
+	ShedsLoad          bool   `json:"sheds_load"`
+	IdleMembers        []int  `json:"idle_members"`
+	IDSeed             uint64 `json:"id_seed"`
 }
 
 // Probe is one load on a new cluster without faults.
@@ -179,6 +180,7 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	options := bench.NewOptions(cluster.Directory)
 	options.RequestSize = p.RequestSize
 	options.UsesGateways = p.UsesGateways
+	options.UsesPaymentStreams = p.UsesPaymentStreams
 	options.ShedsLoad = p.ShedsLoad
 	options.IdleMembers = p.IdleMembers
 	options.IDSeed = p.IDSeed

@@ -77,6 +77,7 @@ var parts = []part{
 	{"gateway-peak", requireGateways((*runner).measureGatewayPeak)},
 	{"gateway-overload", requireGateways((*runner).measureGatewayOverload)},
 	{"gateway-cost", requireGateways((*runner).measureGatewayCost)},
+	{"gateway-stream", requireGateways((*runner).measurePaymentStream)},
 	{"peak", (*runner).measurePeak},
 	{"sustained", (*runner).measureSustainedPeak},
 	{"signatures", (*runner).measureSignaturePeak},

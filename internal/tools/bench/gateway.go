@@ -27,6 +27,8 @@ const (
 type gatewayCall struct {
 	transfers []payment.Transfer
 	onAnswer  func(answer)
+	// isUnordered is set once a payment stream has failed, because later lines may then have executed before earlier ones.
+	isUnordered bool
 }
 
 // gatewaySender makes one HTTP call for each request, concurrently, and repeats a call that fails.
@@ -39,6 +41,8 @@ type gatewaySender struct {
 	fencingToken atomic.Pointer[string]
 	// shedsLoad is Options.ShedsLoad.
 	shedsLoad bool
+	// usesPaymentStream is Options.UsesPaymentStreams.
+	usesPaymentStream bool
 	// ctx ends when the sender closes.
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -91,6 +95,11 @@ func (g *Generator) openGatewayStreams(ctx context.Context) error {
 			opened.shedsLoad = g.options.ShedsLoad
 			senders[s.member] = opened
 			g.clients = append(g.clients, opened)
+			if g.options.UsesPaymentStreams {
+				if err := opened.startPaymentStream(); err != nil {
+					return fmt.Errorf("payment stream of member %d: %w", s.member, err)
+				}
+			}
 		}
 		senders[s.member].share += s.share
 		s.sender, s.isConcurrent = senders[s.member], true
@@ -119,12 +128,12 @@ func (s *gatewaySender) trySend(transfers []payment.Transfer, onAnswer func(answ
 		onAnswer(answer{err: client.ErrQueueFull})
 		return client.ErrQueueFull
 	}
-	if s.workerCount.Add(1) <= min(callCount, s.getConnectionLimit()) {
+	if s.workerCount.Add(1) <= min(callCount, s.getConnectionLimit()) && !s.usesPaymentStream {
 		s.workers.Go(s.runWorker)
 	} else {
 		s.workerCount.Add(-1)
 	}
-	s.calls <- gatewayCall{transfers, onAnswer}
+	s.calls <- gatewayCall{transfers: transfers, onAnswer: onAnswer}
 	return nil
 }
 
@@ -164,6 +173,9 @@ func (s *gatewaySender) finishCall(call gatewayCall, outcomes []checkedOutcome, 
 	var previous api.Position
 	for index := range outcomes {
 		outcome := &outcomes[index]
+		if call.isUnordered {
+			previous = api.Position{}
+		}
 		hasStatusOfReason := outcome.Status == outcome.GetReason().Status()
 		if hasStatusOfReason && previous.Precedes(outcome.Position) && outcome.ID == call.transfers[index].ID {
 			results[index] = outcome.EncodeResult()

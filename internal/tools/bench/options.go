@@ -44,6 +44,8 @@ type Options struct {
 	SeparateConnections bool
 	// UsesGateways sends each request as one HTTP call to its member's gateway.
 	UsesGateways bool
+	// UsesPaymentStreams, with UsesGateways, sends each payment of a request as a line of its member's payment stream.
+	UsesPaymentStreams bool
 	// ShedsLoad, with UsesGateways, refuses a request for which no connection is free. Otherwise the request waits.
 	ShedsLoad bool
 	// MovesRealMoney allows payments in a cluster that is not a trial cluster.
@@ -87,6 +89,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("client count is %d, expected at least %d, one for each shard", o.SessionCount, o.ShardCount)
 	case o.UsesGateways && o.HistoryPath != "":
 		return errors.New("a history records signed requests, which a gateway does not show; omit --history or --gateways")
+	case o.UsesPaymentStreams && !o.UsesGateways:
+		return errors.New("a payment stream is an endpoint of a gateway; add --gateways or omit --stream")
 	case o.OpenTimeout <= 0 || o.DrainTimeout <= 0:
 		return fmt.Errorf("open timeout is %v and drain timeout is %v, expected both to be positive", o.OpenTimeout, o.DrainTimeout)
 	}
