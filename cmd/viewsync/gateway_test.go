@@ -201,9 +201,10 @@ func TestLargeFileDoesNotStarveSinglePayments(t *testing.T) {
 func TestBenchDrivesGateways(t *testing.T) {
 	cluster := startCluster(t, 4)
 	offeredCount := int64(0)
-	for _, requestSize := range []string{"1", "20"} {
+	for _, mode := range [][]string{{"1"}, {"20"}, {"1", "--stream"}, {"20", "--stream"}} {
 		var result bench.Counts
-		output := requireSuccess(t, "bench", "--dir", cluster.Directory, "--gateways", "--rate", "500", "--duration", "1s", "--request-size", requestSize, "--json")
+		arguments := []string{"bench", "--dir", cluster.Directory, "--gateways", "--rate", "500", "--duration", "1s", "--json", "--request-size"}
+		output := requireSuccess(t, append(arguments, mode...)...)
 		require.NoError(t, json.Unmarshal([]byte(output), &result))
 		if offeredCount += result.Offered; result.Offered == 0 || result.Saved != result.Offered {
 			t.Errorf("bench printed %s, expected every payment to be saved", output)

@@ -66,6 +66,19 @@ func (s *script) completePayment(row Payment) {
 	s.deliverRequest(s.sendPayment(row), http.StatusOK, s.settlePayment(row))
 }
 
+func (s *script) completeStream(rows []Payment, responses ...any) {
+	exchange := s.sendRequest(http.MethodPost, paymentStreamPath, nil)
+	s.deliverRequest(exchange, http.StatusOK, nil)
+	exchange.RequestBody = ""
+	exchange.ResponseBody = ""
+	for _, row := range rows {
+		exchange.RequestBody += s.encodeJSON(row) + "\n"
+	}
+	for _, response := range responses {
+		exchange.ResponseBody += s.encodeJSON(response) + "\n"
+	}
+}
+
 func (s *script) refusePayment(row Payment, reason string) {
 	s.deliverRequest(s.sendPayment(row), http.StatusConflict, Entry{row, Outcome{Status: statusRejected, Reason: reason}})
 }
@@ -82,6 +95,7 @@ func (s *script) advanceDays(dayCount int) {
 
 func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 	row := newScriptPayment("a")
+	second := newScriptPayment("b")
 	// payLateCopy holds a request with header across a lookup at url and dayCount closes.
 	payLateCopy := func(url string, dayCount int, header ...string) func(*script) {
 		return func(s *script) {
@@ -157,6 +171,18 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 			s.settlePayment(rows[1])
 			s.settlePayment(rows[0])
 		}},
+		{"ordered stream", "", func(s *script) {
+			s.completeStream([]Payment{row, second}, s.settlePayment(row), s.settlePayment(second))
+		}},
+		{"reversed stream", PromiseBatchOrder, func(s *script) {
+			earlier := s.settlePayment(row)
+			s.completeStream([]Payment{second, row}, s.settlePayment(second), earlier)
+		}},
+		{"execution of a line after the end of its stream", PromiseRequested, func(s *script) {
+			s.completeStream([]Payment{row, second}, s.settlePayment(row), responseLine{Code: "unavailable"})
+			s.settlePayment(second)
+		}},
+		{"stream without a response to a line", PromiseValidResponses, func(s *script) { s.completeStream([]Payment{row}) }},
 		{"settlement outside the history", PromiseBalances, func(s *script) { s.ClosingBalances[row.Debtor]-- }},
 		{"internal error", PromiseValidResponses, func(s *script) { s.deliverRequest(s.sendPayment(row), http.StatusInternalServerError, nil) }},
 	}

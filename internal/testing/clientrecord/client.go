@@ -30,6 +30,8 @@ type ClientKind struct {
 	sendsFence, followsRedirects bool
 	// canReuseID means that the client can pay under an ID for which a lookup has returned 404.
 	canReuseID bool
+	// usesKeepAlive is set by WithKeepAlive.
+	usesKeepAlive bool
 }
 
 // workload sends a few related requests. It asserts nothing, because Check judges the record.

@@ -34,24 +34,37 @@ var (
 	FenceClient = ClientKind{name: "fence", workloads: httpWorkloads, payOnce: (*client).postPayment, sendsFence: true, canReuseID: true}
 )
 
+// WithKeepAlive returns k behind a proxy that sends single payments on persistent connections, which a gateway reads in groups.
+func (k ClientKind) WithKeepAlive() ClientKind {
+	k.name = "persistent" + k.name
+	k.usesKeepAlive = true
+	return k
+}
+
 // apiRequest holds the state that the attempts of one request share.
 type apiRequest struct {
 	method, path string
 	query        url.Values
 	header       http.Header
-	// body is encoded as JSON unless it is nil.
-	body any
+	// values holds the lines of the body, which are encoded as JSON.
+	values []any
 }
 
 func newRequest(method, path string, body any) *apiRequest {
-	return &apiRequest{method: method, path: path, query: url.Values{}, header: http.Header{}, body: body}
+	request := &apiRequest{method: method, path: path, query: url.Values{}, header: http.Header{}}
+	if body != nil {
+		request.values = []any{body}
+	}
+	return request
 }
 
 // apiResponse has the status 0 after a transport failure.
 type apiResponse struct {
 	status int
 	header http.Header
-	body   struct {
+	// lines replaces body in the response to a payment stream.
+	lines []responseLine
+	body  struct {
 		Outcome
 		Outcomes       []Outcome
 		Code           string
@@ -101,8 +114,8 @@ func (c *client) sendAttempt(ctx context.Context, request *apiRequest) *apiRespo
 
 func (c *client) fetchResponse(ctx context.Context, request *apiRequest) (*apiResponse, error) {
 	var body bytes.Buffer
-	if request.body != nil {
-		if err := json.NewEncoder(&body).Encode(request.body); err != nil {
+	for _, value := range request.values {
+		if err := json.NewEncoder(&body).Encode(value); err != nil {
 			return nil, err
 		}
 	}
@@ -128,5 +141,9 @@ func (c *client) fetchResponse(ctx context.Context, request *apiRequest) (*apiRe
 		return nil, err
 	}
 	response := &apiResponse{status: httpResponse.StatusCode, header: httpResponse.Header}
+	if response.header.Get("Content-Type") == linesContentType {
+		response.lines, err = decodeLines[responseLine](string(content))
+		return response, err
+	}
 	return response, json.Unmarshal(content, &response.body)
 }

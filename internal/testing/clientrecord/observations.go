@@ -33,6 +33,8 @@ type observations struct {
 	lookups       []*lookup
 	statusChanges []*statusAccess
 	statusReads   []*statusAccess
+	// orderedStreams holds the attempts of each payment stream that promises an order.
+	orderedStreams [][]*attempt
 }
 
 // attempt is one payment in a request, with what the response says about it.
@@ -88,6 +90,9 @@ func (o *observations) addExchange(exchange *Exchange) error {
 	target, err := url.Parse(exchange.URL)
 	if err != nil {
 		return err
+	}
+	if target.Path == paymentStreamPath {
+		return o.addPaymentStream(exchange)
 	}
 	var response responseBody
 	if exchange.Status != 0 {

@@ -39,6 +39,7 @@ var promises = []struct {
 	{PromiseFinalAbsence, (*checker).checkFinalAbsences},
 	{PromiseFinalRefusal, (*checker).checkFinalRefusals},
 	{PromiseBatchOrder, (*checker).checkBatchOrder},
+	{PromiseBatchOrder, (*checker).checkStreamOrder},
 	{PromiseStatusOrder, (*checker).checkStatusOrder},
 	{PromiseBalances, (*checker).checkBalances},
 }
@@ -51,7 +52,8 @@ var validStatuses = []int{
 
 func (c *checker) checkStatusCodes() {
 	for _, exchange := range c.Exchanges {
-		isNewRequest := strings.Contains(exchange.URL, "fence=") || strings.Contains(exchange.URL, "/cancellation")
+		isNewRequest := strings.Contains(exchange.URL, "fence=") || strings.Contains(exchange.URL, "/cancellation") ||
+			strings.HasPrefix(exchange.URL, paymentStreamPath)
 		if isNewRequest && exchange.DeliveryTime < c.UpgradeTime {
 			continue
 		}

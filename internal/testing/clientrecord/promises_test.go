@@ -23,6 +23,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 				releasedClient := NewSubmitClient("released", options.ReleaseBinary)
 				options.Clients = append(options.Clients, releasedClient, releasedClient, releasedClient)
 			}
+			groupedClients := []ClientKind{StreamClient, StreamClient, RedirectClient.WithKeepAlive(), FenceClient.WithKeepAlive()}
+			options.Clients = append(options.Clients, slices.Repeat(groupedClients, (*clientsFlag+3)/4)...)
 			runSeeds(t, options, func(t *testing.T, record *Record) {
 				result := checkPromises(t, record)
 				if !builds.Upgrades {

@@ -41,6 +41,8 @@ type proxy struct {
 	*environment
 	server     *httptest.Server
 	heldCopies sync.WaitGroup
+	// usesKeepAlive is that of the client's kind. It is set before the first request.
+	usesKeepAlive bool
 
 	mutex     sync.Mutex
 	random    *rand.Rand
@@ -150,12 +152,20 @@ func (p *proxy) readResponse(exchange *Exchange) error {
 	ctx, cancel := context.WithTimeout(context.Background(), progressTimeout)
 	defer cancel()
 	url := p.deployment.gateways[exchange.Gateway].url + exchange.URL
-	request, err := http.NewRequestWithContext(ctx, exchange.Method, url, strings.NewReader(exchange.RequestBody))
+	var requestBody io.Reader = strings.NewReader(exchange.RequestBody)
+	if strings.HasPrefix(exchange.URL, paymentStreamPath) {
+		requestBody = newPausingBody(exchange.RequestBody)
+	}
+	request, err := http.NewRequestWithContext(ctx, exchange.Method, url, requestBody)
 	if err != nil {
 		return err
 	}
 	request.Header = exchange.RequestHeader
-	response, err := singleUseTransport.RoundTrip(request)
+	transport := singleUseTransport
+	if p.usesKeepAlive && request.Method == http.MethodPost && request.URL.Path == "/v1/payments" {
+		transport = keepAliveTransport
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return err
 	}
@@ -172,6 +182,9 @@ func (p *proxy) readResponse(exchange *Exchange) error {
 
 // singleUseTransport opens a connection for each request. It therefore never resends one, which the record would omit.
 var singleUseTransport = &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+
+// keepAliveTransport gets only POST requests, which it resends only if it has written none of their bytes.
+var keepAliveTransport = &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}
 
 func writeResponse(writer http.ResponseWriter, exchange *Exchange) {
 	if exchange.Status == 0 {

@@ -125,6 +125,7 @@ func (e *environment) runClients(ctx context.Context) error {
 	countsByKind := map[string]int{}
 	for index, kind := range e.options.Clients {
 		c := newClient(kind, index, startProxy(e, e.newRandom()), e.newRandom())
+		c.proxy.usesKeepAlive = kind.usesKeepAlive
 		indexInKind := countsByKind[kind.name]
 		countsByKind[kind.name]++
 		clients.Go(func() error {
