@@ -5,14 +5,14 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// A replica cannot catch up with a cluster that commits as fast as its link or CPU can follow. So while a
-// peer is behind under heavy load, each origin gradually admits less, down to half of what it did. The
-// peer may lie, so the limit never applies below heavyBytesPerSecond and is lifted periodically. For a late rejoin,
-// which each voter can claim only rarely, the cluster falls to rejoinBytesPerSecond. The heavy load may be that of faulty
-// lanes, so no limit is below the origin's fair share of that rate.
+// A replica cannot catch up with a cluster that commits as fast as its link or CPU can follow. So under heavy load each
+// origin admits only the load share of its unlimited rate; see peers.Table.UpdateLoadShare. A voter may lie about its lag,
+// so the limit never applies below heavyBytesPerSecond and is lifted periodically. The heavy load may be that of faulty
+// lanes, so no limit is below the origin's fair share of rejoinBytesPerSecond.
 const (
 	// heavyBytesPerSecond is about three times the payload of 40,000 payments a second.
 	heavyBytesPerSecond = 12 << 20
@@ -20,8 +20,9 @@ const (
 	rejoinBytesPerSecond = 5 << 20
 	// lightBytesPerSecond is too little to be the result of the limit, so it lifts the limit.
 	lightBytesPerSecond = heavyBytesPerSecond * 2 / 5
-	// rampTimeouts is the time in which the limit falls to half, so a short lag costs almost nothing.
-	rampTimeouts = 6
+	// rateRetention is the least part of the unlimited rate that outlasts a measurement. A load below the cluster's
+	// capacity is thus not limited again as soon as its backlog has drained.
+	rateRetention = 0.9
 	// limitedTimeouts is the age at which an unlimited rate must be measured again.
 	limitedTimeouts = 20
 	// meanTimeouts is the time constant of a lane's mean rate. It spans a stall by faulty leaders and the burst after it.
@@ -42,17 +43,15 @@ type headroom struct {
 	// isPeakProven is set if correct lanes alone exceeded peakBytesPerSecond at unlimitedAt.
 	isPeakProven bool
 
-	// totalBytes counts the payload committed since measuredAt. wasLimited is set if a limit
-	// applied in that period.
-	totalBytes float64
-	measuredAt time.Duration
-	wasLimited bool
+	// totalBytes counts the payload committed since measuredAt. lowestShare is the lowest load share that applied in
+	// that period.
+	totalBytes  float64
+	measuredAt  time.Duration
+	lowestShare float64
 	// unlimitedRate is this origin's bytes per second in the last period without a limit, which ended at
 	// unlimitedAt. It is 0 if the load was light.
 	unlimitedRate float64
 	unlimitedAt   time.Duration
-	// caughtUpAt is when no peer was last behind.
-	caughtUpAt time.Duration
 	// bytesPerSecond is the limit, or 0. paidUntil is when it covers what has been admitted.
 	bytesPerSecond float64
 	paidUntil      time.Duration
@@ -65,7 +64,7 @@ type laneRate struct{ bytes, mean float64 }
 
 func newHeadroom(runtime environment.Runtime, committee *protocol.Committee, self protocol.MemberID) headroom {
 	return headroom{
-		runtime: runtime, committee: committee, self: self, measuredAt: runtime.Now(),
+		runtime: runtime, committee: committee, self: self, measuredAt: runtime.Now(), lowestShare: 1,
 		lanes: make([]laneRate, committee.MemberCount()), memberPaidUntil: make([]time.Duration, committee.MemberCount()),
 	}
 }
@@ -110,38 +109,52 @@ func (h *headroom) computeFairShare() float64 {
 	return remaining / float64(len(rates)+1)
 }
 
-// updateLimit is called at each tick with the results of peers.Table.UpdateRejoins.
-func (h *headroom) updateLimit(isPeerBehind, isRejoinLate bool) {
-	now, timeout := h.runtime.Now(), h.committee.BaseTimeout
-	if elapsed := now - h.measuredAt; elapsed >= timeout {
-		ownRate, sampleWeight := h.lanes[h.self].bytes/elapsed.Seconds(), min(float64(elapsed)/float64(meanTimeouts*timeout), 1)
-		for origin, lane := range h.lanes {
-			h.lanes[origin] = laneRate{mean: lane.mean + sampleWeight*(lane.bytes/elapsed.Seconds()-lane.mean)}
-		}
-		if totalRate := h.totalBytes / elapsed.Seconds(); !h.wasLimited || totalRate < lightBytesPerSecond && !isRejoinLate {
-			h.unlimitedRate, h.isPeakProven, h.unlimitedAt = 0, h.getProvenRate() > peakBytesPerSecond, now
-			if totalRate > heavyBytesPerSecond {
-				// An idle origin still admits a share, for the clients that turn to it.
-				h.unlimitedRate = max(ownRate, totalRate/float64(2*h.committee.VoterCount()))
-			}
-		}
-		h.totalBytes, h.fairShare, h.measuredAt, h.wasLimited = 0, h.computeFairShare(), now, false
+// isLoadHeavy reports whether the cluster exceeded heavyBytesPerSecond in the last period without a limit.
+func (h *headroom) isLoadHeavy() bool { return h.unlimitedRate > 0 }
+
+// updateLimit is called at each tick with the result of peers.Table.UpdateLoadShare.
+func (h *headroom) updateLimit(share float64) {
+	if h.runtime.Now()-h.measuredAt >= h.committee.BaseTimeout {
+		h.endPeriod(share)
 	}
-	if !isPeerBehind {
-		h.caughtUpAt = now
-	}
-	if !isPeerBehind || h.unlimitedRate == 0 || now-h.unlimitedAt > limitedTimeouts*timeout && !isRejoinLate {
+	// The limit ends with a period, so that one period without it suffices.
+	isRateOutdated := h.measuredAt-h.unlimitedAt >= limitedTimeouts*h.committee.BaseTimeout
+	if share == 1 || !h.isLoadHeavy() || isRateOutdated && share >= peers.MinSustainedShare {
 		h.bytesPerSecond = 0
 		return
 	}
 	if h.bytesPerSecond == 0 {
 		h.runtime.Mark("admission_limited_for_rejoin")
 	}
-	h.bytesPerSecond, h.wasLimited = h.fairShare, true
-	if !isRejoinLate {
-		ramp := min(float64(now-h.caughtUpAt)/float64(rampTimeouts*timeout), 1)
-		h.bytesPerSecond = max(h.fairShare, h.unlimitedRate*(1-ramp/2))
+	h.lowestShare = min(h.lowestShare, share)
+	h.bytesPerSecond = max(h.fairShare, share*h.unlimitedRate)
+}
+
+// endPeriod updates the rates with the bytes committed since measuredAt.
+func (h *headroom) endPeriod(share float64) {
+	now := h.runtime.Now()
+	seconds := (now - h.measuredAt).Seconds()
+	ownRate := h.lanes[h.self].bytes / seconds
+	totalRate := h.totalBytes / seconds
+	sampleWeight := min(seconds/(meanTimeouts*h.committee.BaseTimeout).Seconds(), 1)
+	for origin, lane := range h.lanes {
+		h.lanes[origin] = laneRate{mean: lane.mean + sampleWeight*(lane.bytes/seconds-lane.mean)}
 	}
+	isLight := totalRate < lightBytesPerSecond && min(h.lowestShare, share) >= peers.MinSustainedShare
+	if h.lowestShare == 1 || isLight {
+		retainedRate := rateRetention * h.unlimitedRate
+		h.unlimitedRate = 0
+		if totalRate > heavyBytesPerSecond {
+			// An idle origin still admits a share, for the clients that turn to it.
+			h.unlimitedRate = max(ownRate, retainedRate, totalRate/float64(2*h.committee.VoterCount()))
+		}
+		h.isPeakProven = h.getProvenRate() > peakBytesPerSecond
+		h.unlimitedAt = now
+	}
+	h.fairShare = h.computeFairShare()
+	h.totalBytes = 0
+	h.measuredAt = now
+	h.lowestShare = 1
 }
 
 // isExhausted reports whether more has been admitted than the limit allows, and of member more than an equal share. So a

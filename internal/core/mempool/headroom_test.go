@@ -6,18 +6,22 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// measureAdmission offers bytesPerSecond to one origin that commits at once what it admits, and returns
-// the fraction admitted in each second.
-func measureAdmission(bytesPerSecond, secondCount int, isPeerBehind func(second int) bool) []float64 {
-	return measureRejoinAdmission(bytesPerSecond, secondCount, func(second int) (bool, bool) { return isPeerBehind(second), false })
+func selectShare(isPeerBehind bool, share float64) float64 {
+	if isPeerBehind {
+		return share
+	}
+	return 1
 }
 
-func measureRejoinAdmission(bytesPerSecond, secondCount int, getRejoins func(second int) (isBehind, isLate bool)) []float64 {
+// measureAdmission offers bytesPerSecond to one origin that commits at once what it admits, and returns
+// the fraction admitted in each second. The load share is share in each second for which isPeerBehind holds.
+func measureAdmission(bytesPerSecond, secondCount int, share float64, isPeerBehind func(second int) bool) []float64 {
 	const ticksPerSecond, requestsPerTick = 50, 10
 	clock := &manualClock{now: time.Second}
 	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(4), 0)
@@ -25,7 +29,7 @@ func measureRejoinAdmission(bytesPerSecond, secondCount int, getRejoins func(sec
 	fractions := make([]float64, secondCount)
 	for tick := range secondCount * ticksPerSecond {
 		clock.now += time.Second / ticksPerSecond
-		h.updateLimit(getRejoins(tick / ticksPerSecond))
+		h.updateLimit(selectShare(isPeerBehind(tick/ticksPerSecond), share))
 		for index := range requestsPerTick {
 			if member := protocol.MemberID(index % 2); !h.isExhausted(member) {
 				h.recordAdmission(member, request)
@@ -37,18 +41,18 @@ func measureRejoinAdmission(bytesPerSecond, secondCount int, getRejoins func(sec
 	return fractions
 }
 
-func TestHeavyLoadFallsToHalfOnlyWhileAPeerStaysBehind(t *testing.T) {
-	fractions := measureAdmission(40<<20, 10, func(second int) bool { return second >= 2 && second < 8 })
-	for second, expected := range map[int]float64{1: 1, 3: 0.75, 4: 0.58, 5: 0.5, 7: 0.5, 8: 1} {
-		if actual := fractions[second]; actual < expected-0.02 || actual > expected+0.02 {
+func TestHeavyLoadFallsToTheShareOnlyWhileAPeerStaysBehind(t *testing.T) {
+	fractions := measureAdmission(40<<20, 10, 0.8, func(second int) bool { return second >= 2 && second < 8 })
+	for second, expected := range map[int]float64{1: 1, 3: 0.8, 5: 0.8, 7: 0.8, 8: 1} {
+		if actual := fractions[second]; math.Abs(actual-expected) > 0.02 {
 			t.Errorf("second %d admitted %.2f of the load, expected %.2f", second, actual, expected)
 		}
 	}
 }
 
 func TestLyingPeerCannotLimitLightLoadOrCompoundTheLimit(t *testing.T) {
-	for bytesPerSecond, minimum := range map[int]float64{8 << 20: 0.99, 80 << 20: 0.48} {
-		for second, actual := range measureAdmission(bytesPerSecond, 60, func(int) bool { return true }) {
+	for bytesPerSecond, minimum := range map[int]float64{8 << 20: 0.99, 80 << 20: 0.61} {
+		for second, actual := range measureAdmission(bytesPerSecond, 60, peers.MinSustainedShare, func(int) bool { return true }) {
 			if actual < minimum {
 				t.Fatalf("second %d admitted %.2f of %d bytes, expected at least %.2f", second, actual, bytesPerSecond, minimum)
 			}
@@ -57,9 +61,9 @@ func TestLyingPeerCannotLimitLightLoadOrCompoundTheLimit(t *testing.T) {
 }
 
 func TestFlappingPeerCannotCompoundTheLimit(t *testing.T) {
-	for second, actual := range measureAdmission(80<<20, 60, func(second int) bool { return second%5 != 0 }) {
-		if actual < 0.48 {
-			t.Fatalf("second %d admitted %.2f of the load, expected at least 0.48", second, actual)
+	for second, actual := range measureAdmission(80<<20, 60, peers.MinSustainedShare, func(second int) bool { return second%5 != 0 }) {
+		if actual < 0.61 {
+			t.Fatalf("second %d admitted %.2f of the load, expected at least 0.61", second, actual)
 		}
 	}
 }
@@ -75,7 +79,7 @@ func TestLightMemberDoesNotWaitForTheLimit(t *testing.T) {
 
 func TestLateRejoinLeavesTheStandardLoad(t *testing.T) {
 	for bytesPerSecond, expected := range map[int]float64{8 << 20: 1, 80 << 20: 5.0 / 80} {
-		fractions := measureRejoinAdmission(bytesPerSecond, 10, func(second int) (bool, bool) { return second >= 2 && second < 8, second >= 3 && second < 8 })
+		fractions := measureAdmission(bytesPerSecond, 10, 0, func(second int) bool { return second >= 3 && second < 8 })
 		if math.Abs(fractions[5]-expected) > 0.01 || fractions[8] < 0.99 {
 			t.Errorf("the admitted fractions of %d bytes are %.2f, expected %.2f in second 5 and 1 in second 8", bytesPerSecond, fractions, expected)
 		}
@@ -91,7 +95,7 @@ func TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad(t *testing.T) {
 	for tick := -2 * ticksPerSecond; tick < lateTickCount; tick++ {
 		clock.now += time.Second / ticksPerSecond
 		isLate := tick >= 0
-		h.updateLimit(isLate, isLate)
+		h.updateLimit(selectShare(isLate, 0))
 		h.recordCommit(&protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: 1}, Size: floodBytesPerSecond / ticksPerSecond})
 		if !h.isExhausted(0) {
 			h.recordAdmission(0, request)
@@ -107,8 +111,8 @@ func TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad(t *testing.T) {
 }
 
 // measureClusterAdmission offers getRate bytes per second to each of 31 lanes, of which the last disobedientCount obey no
-// limit. A peer is behind from second 8. It returns the bytes per second that each lane admits in seconds 14 to 19.
-func measureClusterAdmission(isLate bool, disobedientCount int, getRate func(origin int) float64) []float64 {
+// limit. The load share is share from second 8. It returns the bytes per second that each lane admits in seconds 14 to 19.
+func measureClusterAdmission(share float64, disobedientCount int, getRate func(origin int) float64) []float64 {
 	const size, ticksPerSecond = 31, 50
 	clock, committee := &manualClock{now: time.Second}, fixture.NewCommittee(size)
 	origins, requests, rates := make([]headroom, size), make([]*protocol.Request, size), make([]float64, size)
@@ -120,7 +124,7 @@ func measureClusterAdmission(isLate bool, disobedientCount int, getRate func(ori
 		clock.now += time.Second / ticksPerSecond
 		for origin, request := range requests {
 			isBehind := tick >= 8*ticksPerSecond && origin < size-disobedientCount
-			if origins[origin].updateLimit(isBehind, isBehind && isLate); len(request.Payload) == 0 || origins[origin].isExhausted(0) {
+			if origins[origin].updateLimit(selectShare(isBehind, share)); len(request.Payload) == 0 || origins[origin].isExhausted(0) {
 				continue
 			}
 			origins[origin].recordAdmission(0, request)
@@ -163,10 +167,10 @@ func TestTenFloodsAndAFalseLagLeaveTheStandardLoadInAnyDistribution(t *testing.T
 			return standardRate * getShare(origin)
 		}
 		for _, test := range []struct {
-			isLate           bool
+			share            float64
 			disobedientCount int
-		}{{false, 0}, {false, 10}, {true, 0}, {true, 10}} {
-			for origin, actual := range measureClusterAdmission(test.isLate, test.disobedientCount, getRate)[:correctCount] {
+		}{{peers.MinSustainedShare, 0}, {peers.MinSustainedShare, 10}, {0, 0}, {0, 10}} {
+			for origin, actual := range measureClusterAdmission(test.share, test.disobedientCount, getRate)[:correctCount] {
 				if actual < 0.99*getRate(origin) {
 					t.Errorf("%s, %+v: origin %d admitted %.0f bytes per second, expected %.0f", name, test, origin, actual, getRate(origin))
 					break
@@ -179,7 +183,7 @@ func TestTenFloodsAndAFalseLagLeaveTheStandardLoadInAnyDistribution(t *testing.T
 func TestLateRejoinLimitsAPeakInAnyDistribution(t *testing.T) {
 	for name, getShare := range loadShares {
 		total := 0.0
-		for _, rate := range measureClusterAdmission(true, 0, func(origin int) float64 { return (40 << 20) * getShare(origin) }) {
+		for _, rate := range measureClusterAdmission(0, 0, func(origin int) float64 { return (40 << 20) * getShare(origin) }) {
 			total += rate
 		}
 		if total < 0.9*rejoinBytesPerSecond || total > 1.2*rejoinBytesPerSecond {

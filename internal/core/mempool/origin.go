@@ -257,7 +257,7 @@ func (o *Origin) Tick() {
 	for o.deliveredCount < len(o.unordered) && o.lanes.isAvailable(o.unordered[o.deliveredCount].Item) {
 		o.recordDelivery()
 	}
-	o.headroom.updateLimit(o.lanes.peers.UpdateRejoins(o.headroom.unlimitedRate > 0))
+	o.headroom.updateLimit(o.lanes.peers.UpdateLoadShare(o.headroom.isLoadHeavy()))
 	o.lanes.updateCongestion(o.isCongested() || o.timing.GetLinkBacklog() > o.timing.GetTargetLatency())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
 		// An earlier process has used this incarnation.

@@ -161,6 +161,7 @@ func (n *Node) tick() {
 	committee := n.identity.Committee
 	n.runtime.After(committee.TickInterval(), n.tick)
 	n.peers.Tick(n.log.GetWriteDelay(), n.chain.GetCertifiedID().Sequence)
+	n.peers.RecordOwnProgress(n.GetLastExecuted(), n.IsVoting())
 	n.confirmMembership()
 	n.instance.Tick()
 	n.scheduler.FetchLanes(n.instance.ListLaneSources)

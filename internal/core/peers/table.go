@@ -23,7 +23,7 @@ type Peer struct {
 
 	link
 	receptions [protocol.ClassCount]reception
-	rejoin     rejoinState
+	lag        lagMeter
 	jitter     time.Duration
 	// sampled is the last status that gave a round trip, or nil.
 	sampled *protocol.Status

@@ -1,0 +1,129 @@
+package peers
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/fixture"
+)
+
+// lagModel is a cluster that certifies share blocks in each millisecond, seen by replica 0.
+type lagModel struct {
+	clock     *manualClock
+	table     *Table
+	certified float64
+	// shares delays the effect of a share by the time that admitted requests spend in queues.
+	shares []float64
+}
+
+func newLagModel(voterCount int) *lagModel {
+	const queuedTickCount = 10
+	clock := &manualClock{now: time.Second}
+	table := NewTable(environment.Runtime{Environment: clock}, 0, fixture.NewCommittee(voterCount))
+	return &lagModel{clock: clock, table: table, shares: make([]float64, queuedTickCount)}
+}
+
+func (m *lagModel) getTickMs() float64 { return float64(m.table.timing.TickInterval().Milliseconds()) }
+
+// runTick returns the load share.
+func (m *lagModel) runTick(isLoadHeavy bool) float64 {
+	m.clock.now += m.table.timing.TickInterval()
+	m.certified += m.shares[0] * m.getTickMs()
+	m.table.Tick(0, protocol.Sequence(m.certified))
+	share := m.table.UpdateLoadShare(isLoadHeavy)
+	m.shares = append(m.shares[1:], share)
+	return share
+}
+
+// reportProgress delivers a status of voter, if one is due.
+func (m *lagModel) reportProgress(voter protocol.MemberID, executed float64) {
+	if m.clock.now%m.table.timing.StatusInterval() != 0 {
+		return
+	}
+	status := &protocol.Status{Voting: true, LastExecuted: protocol.Sequence(executed)}
+	status.Certified = protocol.Sequence(m.certified)
+	m.table.RecordMessage(voter)
+	m.table.RecordStatus(voter, status, 0)
+}
+
+func TestClusterSettlesAtTheRateOfItsSlowestVoter(t *testing.T) {
+	const tickCount = 1000
+	for _, slowVoter := range []protocol.MemberID{0, 1} {
+		for _, speed := range []float64{0.7, 0.85, 1} {
+			model := newLagModel(4)
+			var executed, longestLagMs float64
+			for range tickCount {
+				model.runTick(true)
+				executed = min(executed+speed*model.getTickMs(), model.certified)
+				longestLagMs = max(longestLagMs, (model.certified-executed)/speed)
+				if slowVoter == 0 {
+					model.table.RecordOwnProgress(protocol.Sequence(executed), true)
+				} else {
+					model.reportProgress(slowVoter, executed)
+				}
+			}
+			if rate := executed / tickCount / model.getTickMs(); rate < 0.98*speed || longestLagMs > 1000 {
+				t.Errorf("voter %d at speed %.2f executed at %.2f with a lag of %.0f ms, expected its speed and at most 1000 ms", slowVoter, speed, rate, longestLagMs)
+			}
+		}
+	}
+}
+
+func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
+	const liarCount, turnTime, duration = 10, 5 * time.Second, 20 * time.Minute
+	// The initial reserves are used up by then.
+	const measuredFrom = 10 * time.Minute
+	for name, test := range map[string]struct {
+		isLoadHeavy, takesTurns bool
+		expectedShare           float64
+	}{
+		"light load":            {expectedShare: 1},
+		"always behind":         {isLoadHeavy: true, expectedShare: MinSustainedShare},
+		"returning in rotation": {isLoadHeavy: true, takesTurns: true, expectedShare: 0.62},
+	} {
+		model := newLagModel(31)
+		for liar := range protocol.MemberID(liarCount) {
+			model.reportProgress(liar+1, 0)
+		}
+		var shareSum, tickCount float64
+		for model.clock.now < duration {
+			if share := model.runTick(test.isLoadHeavy); model.clock.now > measuredFrom {
+				shareSum += share
+				tickCount++
+			}
+			for liar := range protocol.MemberID(liarCount) {
+				// A turn overlaps the next one by the time in which a lag becomes long.
+				isTurn := (model.clock.now+time.Duration(liar)*turnTime)%(liarCount*turnTime) < turnTime+time.Second
+				if isTurn || !test.takesTurns {
+					model.reportProgress(liar+1, 0)
+				}
+			}
+		}
+		if actual := shareSum / tickCount; math.Abs(actual-test.expectedShare) > 0.01 {
+			t.Errorf("%s: the mean share is %.3f, expected %.2f", name, actual, test.expectedShare)
+		}
+	}
+}
+
+func TestOnlyAReturningVoterLowersTheShareToZero(t *testing.T) {
+	for absence, expectedZeroTime := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: maxRejoinTime - time.Second} {
+		model := newLagModel(4)
+		model.table.UpdateLoadShare(false)
+		model.reportProgress(1, 0)
+		var zeroTime time.Duration
+		for returnAt := model.clock.now + absence; model.clock.now < time.Minute; {
+			if model.runTick(true) == 0 {
+				zeroTime += model.table.timing.TickInterval()
+			}
+			if model.clock.now >= returnAt {
+				model.reportProgress(1, 0)
+			}
+		}
+		if (zeroTime - expectedZeroTime).Abs() > 200*time.Millisecond {
+			t.Errorf("after an absence of %s the share was 0 for %s, expected %s", absence, zeroTime, expectedZeroTime)
+		}
+	}
+}
