@@ -60,6 +60,8 @@ func TestReleasedStandbyPassesNoFundingWithANewUncleanID(t *testing.T) {
 	c := startReleasedCluster(t)
 	ctx := newTestContext(t)
 	c.decideProposal("motion settlement-agent 0", 1, 2, 3)
+	// The paying gateway needs an upgraded replica to list the transfers of earlier agents.
+	c.restartReplica(0, true)
 	account := payment.GenerateAccount(1, 4).ID
 	var outcome api.Outcome
 	newFundingRequest := func(paymentID string) *api.Request {
@@ -76,4 +78,30 @@ func TestReleasedStandbyPassesNoFundingWithANewUncleanID(t *testing.T) {
 	unclean.SetParameter("timeout_ms", "4000")
 	require.ErrorContains(t, standby.Send(ctx, unclean), "outcome unknown")
 	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000002.00"`)
+}
+
+// The upgraded gateway signs what the standby forwards, so it must compare that with the IDs of earlier agents (W1750).
+func TestReleasedStandbyDoesNotFundAgainUnderTheCleanID(t *testing.T) {
+	c := startReleasedCluster(t)
+	ctx := newTestContext(t)
+	account := payment.GenerateAccount(1, 4).ID
+	c.decideProposal("motion settlement-agent 3", 1, 2, 3)
+	paddedFunding := append(c.getArguments(3, "liquidity fund "+account+" 1.00"), "--id", "rtgs-17 ")
+	requireContains(t, runProgram(t, c.release, paddedFunding...), `"settled"`)
+	c.decideProposal("motion settlement-agent 0", 1, 2, 3)
+	c.restartReplica(0, true)
+	standby := c.restartGatewayAsStandby(t)
+	sendFunding := func(paymentID, amount string) (outcome api.Outcome) {
+		funding := &api.Payment{ID: paymentID, Purpose: "funding", Creditor: account, Amount: amount}
+		require.NoError(t, standby.SendWithRetries(ctx, api.NewPaymentRequest(funding, &outcome)))
+		return outcome
+	}
+
+	repeat := sendFunding("rtgs-17", "1.00")
+	require.Equal(t, repeat.Status, payment.StatusSettled)
+	require.Equal(t, repeat.Repeated, true)
+	require.Equal(t, sendFunding("rtgs-17", "2.00").Reason, payment.ReasonDuplicateID.String())
+	require.Equal(t, sendFunding("rtgs-18", "4.00").Status, payment.StatusSettled)
+	// The ID "saved" has paid 1.00.
+	requireContains(t, c.runCommand(1, "accounts show "+account), `"10000006.00"`)
 }

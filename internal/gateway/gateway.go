@@ -123,6 +123,9 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		return err
 	}
 	g.createIndexes(identity, committee.Version, limits)
+	uncleanLiquidity := dispatch.NewUncleanLiquidityIndex(dispatch.UncleanLiquidityConfig{
+		Reader: g.reader, NewOwnReader: g.newOwnReader, GenesisVersion: committee.Version, DeclaredIDs: directory.Settings.Gateway.UncleanLiquidityIDs,
+	})
 	g.elector = election.New(election.Config{
 		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
@@ -130,9 +133,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
 		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
-	})
-	uncleanLiquidity := dispatch.NewUncleanLiquidityIndex(dispatch.UncleanLiquidityConfig{
-		Reader: g.reader, NewOwnReader: g.newOwnReader, GenesisVersion: committee.Version, DeclaredIDs: directory.Settings.Gateway.UncleanLiquidityIDs,
+		UncleanLiquidity: uncleanLiquidity,
 	})
 	g.server, err = httpserver.Listen(httpserver.Config{
 		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,

@@ -39,4 +39,11 @@ A transfer executes if the agent's paying gateway signs it and the ledger admits
 3. **A gateway that has already signed cannot.** If the original is ordered after the gateway's last read, the gateway has seen exactly what it sees in a run without any original, where it must sign.
    This needs a change of the agent while the request is in flight, and an old gateway at the other agent. It too ends with version 5.
 
+## What an independent check found
+
+| ID | Gap in the argument | State |
+|---|---|---|
+| W1750 | A standby of v0.4.0 forwards the clean spelling to an upgraded gateway, which signed it without the comparison | Fixed: remote calls use `SubmitLiquidity` too. Test: `TestReleasedStandbyDoesNotFundAgainUnderTheCleanID` |
+| | The manual's rule for `gateway.unclean_liquidity_ids` omitted text formulas such as `="rtgs-17"`, whose clean spelling would then execute again | Fixed in the manual |
+
 Tests: `TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID`, `TestFundingIsRefusedIfEarlierIDsAreUnreadable`, and the expected failure `TestReleasedGatewayDoesNotFundAgainUnderTheCleanID`.

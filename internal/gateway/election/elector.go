@@ -51,6 +51,8 @@ type Config struct {
 	Revocations RevocationSet
 	// CheckTokenFiles, unless it is nil, returns an error while requests wait for the check of their tokens.
 	CheckTokenFiles func() error
+	// UncleanLiquidity checks the fundings and defundings that a standby of v0.4.0 forwards.
+	UncleanLiquidity *dispatch.UncleanLiquidityIndex
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// URL is where other gateways reach this one.

@@ -201,6 +201,10 @@ func (r *StandbyRequest) submitItems(ctx context.Context, received *probe) ([]di
 	if err := r.term.RefuseInvalidNewIDs(ctx, rows); err != nil {
 		return nil, err
 	}
+	// The standby forwards each funding or defunding in a call of its own.
+	if len(rows) == 1 && first.Kind == payment.KindTransfer && first.Purpose.IsLiquidity() {
+		return r.term.SubmitLiquidity(ctx, r.elector.config.UncleanLiquidity, rows[0], attempt)
+	}
 	return r.term.Submit(ctx, rows, attempt)
 }
 
