@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -96,4 +97,38 @@ func checkRetryAfterExpiry(t *testing.T, firstGateway, secondGateway int) {
 	outcomes := sendBatch()
 	require.Equal(t, outcomes[0].Reason, reasonDuplicateID)
 	require.Equal(t, outcomes[1].Status, statusSettled)
+}
+
+// The holder of the refused ID is an earlier row of the batch, so v0.4.0 leaves no trace of the refusal.
+func TestBatchRetryRepeatsADuplicateOfAnEarlierRowAfterThatHasExpired(t *testing.T) {
+	t.Parallel()
+	const releasedGateway, upgradedGateway = 0, 1
+	builds := Builds{ReleasedReplicaCount: 1, ReleasedGatewayCount: 1}
+	ctx, c := startClientWithoutFaults(t, Options{ReleaseBinary: getReleaseBinary(t), Builds: builds})
+	for index, gateway := range c.deployment.gateways {
+		if index != releasedGateway {
+			require.NoError(t, gateway.kill())
+		}
+	}
+	c.proxy.setGateway(releasedGateway)
+	var request *apiRequest
+	sendBatch := func() []Outcome {
+		response := c.sendRequest(ctx, request, unlimitedAttempts)
+		require.Equal(t, response.status, http.StatusOK)
+		return response.body.Outcomes
+	}
+	require.WaitUntil(t, progressTimeout, "a batch arrives on the date of its first row", func() bool {
+		holder, duplicate := c.newPayment(c.getDate(0)), c.newPayment("")
+		duplicate.ID = holder.ID
+		request = newBatchRequest(holder, duplicate, c.newPayment(""))
+		return sendBatch()[1].Reason == reasonDuplicateID
+	})
+	require.Equal(t, request.header.Get(batchSequenceHeader), "0")
+	require.NoError(t, c.deployment.gateways[releasedGateway].kill())
+	require.NoError(t, c.deployment.gateways[upgradedGateway].start())
+	c.proxy.setGateway(upgradedGateway)
+	time.Sleep((windowDays + 2) * dayLength)
+	outcomes := sendBatch()
+	require.Equal(t, outcomes[2].Status, statusSettled)
+	knownbug.ExpectFailure(t, "W61", func(t testing.TB) { require.Equal(t, outcomes[1].Reason, reasonDuplicateID) })
 }

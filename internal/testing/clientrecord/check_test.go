@@ -115,6 +115,29 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 			s.deliverRequest(s.sendRequest(http.MethodGet, "/v1/accounts/x", nil), http.StatusOK, Outcome{Status: readStatus})
 		}
 	}
+	// reorderDuplicate executes the first row of a batch after the second, once the holder of its ID has expired.
+	reorderDuplicate := func(isHolderReported bool, upgradeTime time.Duration) func(*script) {
+		return func(s *script) {
+			s.UpgradeTime = upgradeTime
+			holder := newScriptPayment("holder")
+			holder.ID = row.ID
+			holder.Date = formatDay(s.day)
+			holderStatus := 0
+			if isHolderReported {
+				holderStatus = http.StatusOK
+			}
+			s.deliverRequest(s.sendPayment(holder), holderStatus, s.settlePayment(holder))
+			rows := []Payment{row, newScriptPayment("b")}
+			sendBatch := func() {
+				s.deliverRequest(s.sendRequest(http.MethodPost, "/v1/payment-batches", map[string]any{"payments": rows}, batchSequenceHeader, "0"), 0, nil)
+			}
+			sendBatch()
+			s.settlePayment(rows[1])
+			s.advanceDays(windowDays + 1)
+			sendBatch()
+			s.settlePayment(rows[0])
+		}
+	}
 	cases := []struct {
 		name, expected string
 		buildRecord    func(*script)
@@ -183,6 +206,9 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 			s.settlePayment(second)
 		}},
 		{"stream without a response to a line", PromiseValidResponses, func(s *script) { s.completeStream([]Payment{row}) }},
+		{"late duplicate of a concurrent holder during an upgrade", "", reorderDuplicate(false, time.Hour)},
+		{"late duplicate of a reported holder during an upgrade", PromiseBatchOrder, reorderDuplicate(true, time.Hour)},
+		{"late duplicate of a concurrent holder after an upgrade", PromiseBatchOrder, reorderDuplicate(false, 0)},
 		{"settlement outside the history", PromiseBalances, func(s *script) { s.ClosingBalances[row.Debtor]-- }},
 		{"internal error", PromiseValidResponses, func(s *script) { s.deliverRequest(s.sendPayment(row), http.StatusInternalServerError, nil) }},
 	}
