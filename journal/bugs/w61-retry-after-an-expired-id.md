@@ -50,4 +50,4 @@ each 412 alike in both. Run 1 requires that D does not execute. Run 2 requires t
 ## Tests
 
 `TestBatchRetryAtAnotherReleaseRepeatsADuplicateAfterItsHolderHasExpired` runs both directions against the binary of v0.4.0. `pin_marks_test.go` covers
-returns, with this release only. The client record, whose days last seconds, now exempts only a duplicate whose holder was concurrent.
+returns, with this release only. The expected failure `TestBatchRetryRepeatsADuplicateOfAnEarlierRowAfterThatHasExpired` is run 1 of the proof: v0.4.0 gives the caller neither a block nor a mark. The client record, whose days last seconds, now exempts only a duplicate whose holder was concurrent.
