@@ -14,11 +14,13 @@ const (
 	// compactHasEnvelope means that the transfer ends with an envelope in place of its reference and details.
 	compactHasEnvelope
 	compactHasDeadline
-	// compactHasFieldFlags means that the second byte has at least one of fieldFlags.
+	// compactHasFieldFlags means that the second byte has requiresAcceptance or at least one of fieldFlags.
 	compactHasFieldFlags
 
 	compactTag = 0x60
 	fieldFlags = hasCreditorMember | secondaryFlags | hasDebtorSpelling
+	// requiresAcceptance needs compactHasDeadline.
+	requiresAcceptance = 0x80
 )
 
 // AppendCompact appends the decoded transfer or cancellation in the layout of CompactVersion. It must have no envelope.
@@ -45,9 +47,13 @@ func (fields *Fields) appendCompactFields(buffer []byte, envelopeFlag byte) []by
 		flags &^= hasInstructionID // It is in the plaintext.
 	}
 	buffer = append(buffer, compactTag|envelopeFlag|flags&compactHasDate)
-	if flags&fieldFlags != 0 {
+	secondByte := flags & fieldFlags
+	if fields.RequiresAcceptance {
+		secondByte |= requiresAcceptance
+	}
+	if secondByte != 0 {
 		buffer[start] |= compactHasFieldFlags
-		buffer = append(buffer, flags&fieldFlags)
+		buffer = append(buffer, secondByte)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(fields.Amount))
 	if isUUID(fields.ID) {
@@ -57,10 +63,10 @@ func (fields *Fields) appendCompactFields(buffer []byte, envelopeFlag byte) []by
 		buffer = appendIdentifier(buffer, fields.ID)
 	}
 	if fields.Purpose != PurposeFunding {
-		buffer = appendPackedAccount(buffer, fields.Account)
+		buffer = appendCompactAccount(buffer, fields.Account, fields.hidesDebtor && envelopeFlag != 0)
 	}
 	if fields.Purpose != PurposeDefunding {
-		buffer = appendPackedAccount(buffer, fields.Creditor)
+		buffer = appendCompactAccount(buffer, fields.Creditor, fields.hidesCreditor && envelopeFlag != 0)
 	}
 	buffer = fields.appendOptionalFields(buffer, flags)
 	if fields.ExpiresAt != 0 {
@@ -76,10 +82,11 @@ func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool
 	flags := tag & compactHasDate
 	data = data[1:]
 	if tag&compactHasFieldFlags != 0 {
-		if len(data) == 0 || data[0] == 0 || data[0]&^fieldFlags != 0 {
+		if len(data) == 0 || data[0] == 0 || data[0]&^(fieldFlags|requiresAcceptance) != 0 {
 			return false
 		}
-		flags |= data[0]
+		flags |= data[0] & fieldFlags
+		instruction.RequiresAcceptance = data[0]&requiresAcceptance != 0
 		data = data[1:]
 	}
 	amount, size := cutUvarint(data)
@@ -93,13 +100,15 @@ func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool
 	}
 	data = data[size:]
 	if instruction.Purpose != PurposeFunding {
-		if instruction.Account, size = cutPackedAccount(data, &instruction.buffers[1]); size == 0 {
+		instruction.Account, size, instruction.Envelope.HidesDebtor = cutCompactAccount(data, &instruction.buffers[1])
+		if size == 0 {
 			return false
 		}
 		data = data[size:]
 	}
 	if instruction.Purpose != PurposeDefunding {
-		if instruction.Creditor, size = cutPackedAccount(data, &instruction.buffers[2]); size == 0 {
+		instruction.Creditor, size, instruction.Envelope.HidesCreditor = cutCompactAccount(data, &instruction.buffers[2])
+		if size == 0 {
 			return false
 		}
 		data = data[size:]
@@ -111,11 +120,13 @@ func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool
 		if data, isValid = instruction.cutDeadline(data); !isValid {
 			return false
 		}
+	} else if instruction.RequiresAcceptance {
+		return false
 	}
 	if tag&compactHasEnvelope != 0 {
 		return instruction.decodeEnvelope(data)
 	}
-	return instruction.decodeDetails(data)
+	return !instruction.Envelope.HidesAccount() && instruction.decodeDetails(data)
 }
 
 // cutCompactID sets ID and returns its size in data, or 0 if it is malformed.

@@ -33,6 +33,7 @@ func CompareContent(first, second []byte, opener Opener) Comparison {
 	instruction := instructionPool.Get().(*Instruction)
 	defer instructionPool.Put(instruction)
 	var transfers [2]Transfer
+	var envelopes [2]Envelope
 	var hasVersion1, hasEnvelope bool
 	for index, data := range [...][]byte{first, second} {
 		if instruction.Interpret(data) != nil || instruction.Kind != KindTransfer {
@@ -41,6 +42,7 @@ func CompareContent(first, second []byte, opener Opener) Comparison {
 		_ = opener.OpenEnvelope(data, instruction) // After an error, the envelope is still sealed.
 		transfers[index] = instruction.CopyTransfer()
 		transfers[index].ID = CleanPaymentID(transfers[index].ID)
+		envelopes[index] = instruction.Envelope
 		hasVersion1 = hasVersion1 || instruction.Version == 1
 		hasEnvelope = hasEnvelope || instruction.Envelope.State != EnvelopeAbsent
 	}
@@ -50,6 +52,7 @@ func CompareContent(first, second []byte, opener Opener) Comparison {
 		}
 		if hasEnvelope {
 			transfers[index].ClearPrivateFields()
+			transfers[index].replaceHiddenAccounts(&envelopes[1-index])
 		}
 	}
 	switch {

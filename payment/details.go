@@ -78,6 +78,8 @@ func (d *Details) findDetail() string {
 func (transfer *Transfer) validateCompactFields() error {
 	field := transfer.FindCompactField()
 	switch {
+	case transfer.RequiresAcceptance && transfer.ExpiresAt == 0:
+		return &FieldError{Field: "requires_acceptance", Problem: "is set without expires_at"}
 	case field == "":
 		return nil
 	case transfer.Purpose != PurposePayment:

@@ -7,7 +7,7 @@ import (
 )
 
 // An envelope is the sender's and the recipient's key number (varints), a salt, the ciphertext and a tag. Its plaintext is
-// the reference, the details or a return's digest, and zeros. docs/privacy.md specifies the encryption.
+// the reference, the details, hidden accounts, a return's digest, and zeros. docs/privacy.md specifies the encryption.
 const (
 	// EnvelopeSaltSize is in bytes.
 	EnvelopeSaltSize = 6
@@ -17,7 +17,7 @@ const (
 	// A plaintext is padded to a multiple of referencePadding if it has only a reference, and otherwise of detailsPadding.
 	referencePadding = 16
 	detailsPadding   = 64
-	maxPlaintextSize = 2048
+	maxPlaintextSize = 2112
 	// returnDigestNumber precedes the InstructionID of a return, which is a hash of its reference among other fields.
 	returnDigestNumber = 0x0a
 )
@@ -41,11 +41,16 @@ func (state EnvelopeState) String() string { return [...]string{"", "sealed", "u
 // Envelope is the encrypted part of a decoded transfer.
 type Envelope struct {
 	State EnvelopeState
+	// HidesDebtor and HidesCreditor mean that the account is a bank code, and that the envelope holds the IBAN.
+	HidesDebtor, HidesCreditor bool
 	// SenderKey and RecipientKey are the numbers of two client keys.
 	SenderKey, RecipientKey uint16
 	// SealedSize is the size of the ciphertext and the tag, with which the instruction ends.
 	SealedSize uint16
 }
+
+// HidesAccount reports whether the transfer names a bank code.
+func (e *Envelope) HidesAccount() bool { return e.HidesDebtor || e.HidesCreditor }
 
 // Opener opens envelopes with the keys of one reader.
 type Opener interface {
@@ -63,7 +68,7 @@ func (NoKeys) OpenEnvelope([]byte, *Instruction) error { return nil }
 // NeedsEnvelope reports whether the decoded transfer has a field that only its two members may read. A funding or
 // defunding has none, because the ledger compares its content.
 func (fields *Fields) NeedsEnvelope() bool {
-	hasText := len(fields.Reference) > 0 || len(fields.details) > 0
+	hasText := len(fields.Reference) > 0 || len(fields.details) > 0 || fields.hidesDebtor || fields.hidesCreditor
 	return hasText && !fields.Purpose.IsLiquidity() || fields.hasReturnDigest()
 }
 
@@ -94,6 +99,7 @@ func (fields *Fields) GetMaxEnvelopeOverhead() int {
 func (fields *Fields) AppendPlaintext(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = append(append(buffer, fields.Reference...), fields.details...)
+	buffer = fields.appendHiddenAccounts(buffer)
 	if fields.hasReturnDigest() {
 		buffer = append(append(buffer, returnDigestNumber), fields.InstructionID...)
 	}
@@ -109,7 +115,9 @@ func (fields *Fields) AppendPlaintext(buffer []byte) []byte {
 func (fields *Fields) SetPlaintext(plaintext []byte) {
 	text, digest, hasDigest := bytes.Cut(bytes.TrimRight(plaintext, "\x00"), []byte{returnDigestNumber})
 	isDigestValid := !hasDigest || fields.Purpose == PurposeReturn && paymentIDRule.accepts(digest, false)
-	if len(plaintext) == 0 || !isDigestValid || !fields.decodeDetails(text) {
+	text, creditor, isCreditorValid := cutHiddenAccount(text, creditorIBANNumber, fields.Creditor, fields.Envelope.HidesCreditor)
+	text, debtor, isDebtorValid := cutHiddenAccount(text, debtorIBANNumber, fields.Account, fields.Envelope.HidesDebtor)
+	if len(plaintext) == 0 || !isDigestValid || !isCreditorValid || !isDebtorValid || !fields.decodeDetails(text) {
 		fields.Reference = nil
 		fields.details = nil
 		fields.Envelope.State = EnvelopeUnreadable
@@ -118,6 +126,8 @@ func (fields *Fields) SetPlaintext(plaintext []byte) {
 	if hasDigest {
 		fields.InstructionID = digest
 	}
+	fields.Account = debtor
+	fields.Creditor = creditor
 	fields.Envelope = Envelope{}
 }
 
@@ -125,7 +135,10 @@ func (fields *Fields) decodeEnvelope(data []byte) (isValid bool) {
 	senderKey, senderSize := cutUvarint(data)
 	recipientKey, recipientSize := cutUvarint(data[senderSize:])
 	sealedSize := len(data) - senderSize - recipientSize - EnvelopeSaltSize
-	fields.Envelope = Envelope{State: EnvelopeSealed, SenderKey: uint16(senderKey), RecipientKey: uint16(recipientKey), SealedSize: uint16(sealedSize)}
+	fields.Envelope.State = EnvelopeSealed
+	fields.Envelope.SenderKey = uint16(senderKey)
+	fields.Envelope.RecipientKey = uint16(recipientKey)
+	fields.Envelope.SealedSize = uint16(sealedSize)
 	plaintextSize := sealedSize - EnvelopeTagSize
 	hasValidKeys := senderSize != 0 && recipientSize != 0 && senderKey|recipientKey <= math.MaxUint16
 	hasValidSize := plaintextSize > 0 && plaintextSize <= maxPlaintextSize && plaintextSize%referencePadding == 0

@@ -25,6 +25,11 @@
 //	refusal         kind, the fields of a Refusal
 //	find liquidity  kind, funding or defunding
 //	query liquidity kind, sequence (8 bytes)
+//	set acceptance  kind, mode (1 byte)
+//	decision        kind, sequence and index (varints), verdict (1 byte), a rejection's code (4 bytes), transfer
+//	record outcome  kind, sequence and index (varints)
+//	read position   kind
+//	set settlement account kind, size of the bank code (1 byte), bank code, account ID
 //
 // docs/ledger.md has every layout, including those of protocol version 1.
 package payment
@@ -67,7 +72,9 @@ const (
 )
 
 // IsRecordable reports whether an instruction of this kind is a Record if its result satisfies IsRecorded.
-func (kind Kind) IsRecordable() bool { return kind == KindTransfer || kind == KindRefusal }
+func (kind Kind) IsRecordable() bool {
+	return kind == KindTransfer || kind == KindRefusal || kind == KindRecordOutcome
+}
 
 // ErrMalformed means that bytes are not a valid instruction or result.
 var ErrMalformed = errors.New("malformed payment instruction or result")
@@ -172,6 +179,10 @@ type Fields struct {
 	HasCreditorMember bool
 	// IsCancellation marks the cancellation of the transfer that the other fields describe.
 	IsCancellation bool
+	// RequiresAcceptance is that of a transfer.
+	RequiresAcceptance bool
+	// hidesDebtor and hidesCreditor are set by HideAccounts.
+	hidesDebtor, hidesCreditor bool
 	// Account is the debtor of a transfer, or the account to open or read.
 	Account []byte
 
@@ -252,6 +263,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 		version, isValid = CancellationVersion, instruction.decodeAnyPurpose(data[1:]) && instruction.Purpose.IsLiquidity()
 	case kind == KindQueryLiquidity && len(data) == 9:
 		instruction.Sequence, version, isValid = binary.LittleEndian.Uint64(data[1:]), CancellationVersion, true
+	case kind >= KindSetAcceptance && kind <= KindSetSettlementAccount:
+		version, isValid = AcceptanceVersion, isValidAcceptanceInstruction(data)
 	case kind == KindFindDay && len(data) == 9:
 		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true
 	case (kind == KindReadPartition || kind == KindReadDay || kind == KindQueryDay) && len(data) == 3:

@@ -10,6 +10,8 @@ const (
 	GroupVersion = 5
 	// MinGroupSize is the lowest number of records in a RecordGroup.
 	MinGroupSize = 8
+	// MaxFirstResultSize bounds the first result of a RecordGroup without its trailer, since a result has at most 80 bytes.
+	MaxFirstResultSize = 80 - groupTrailerSize
 
 	// tagGroup begins the trailer of a result. The record count (2 bytes) and the request's header follow.
 	tagGroup          = 0x99
@@ -43,11 +45,20 @@ func AppendGroupTrailer(result []byte, recordCount int, requestHeader []byte) []
 
 // DecodeGroupTrailer returns a recordCount of 0 unless result, that of a record, begins a group.
 func DecodeGroupTrailer(result []byte) (recordCount int, requestHeader []byte) {
-	// The fields of a record's result are shorter than a trailer.
 	if len(result) <= groupTrailerSize {
 		return 0, nil
 	}
-	trailer := result[len(result)-groupTrailerSize:]
+	trailer := result
+	if trailer[0] == tagEmpty {
+		trailer = trailer[1:]
+	}
+	for len(trailer) > groupTrailerSize {
+		_, size := cutUvarint(trailer[1:])
+		trailer = trailer[1+size:]
+	}
+	if len(trailer) != groupTrailerSize {
+		return 0, nil
+	}
 	recordCount = int(binary.LittleEndian.Uint16(trailer[1:]))
 	if trailer[0] != tagGroup || recordCount < MinGroupSize {
 		return 0, nil

@@ -75,6 +75,22 @@ const (
 	// ReasonUnreadableEnvelope comes from a gateway: the member has used the payment ID for a payment with the same public
 	// fields, whose envelope the gateway cannot open.
 	ReasonUnreadableEnvelope
+	// ReasonReserved means that the amount is reserved until a Decision gives the payment its final outcome.
+	ReasonReserved
+	// ReasonRejectedByPayee is the final outcome of VerdictReject.
+	ReasonRejectedByPayee
+	// ReasonPayeeOffline means that the payment requires acceptance, and that the creditor's member has AcceptanceOffline.
+	ReasonPayeeOffline
+	// ReasonReservationLimit means that the payer has as many reservations as it may.
+	ReasonReservationLimit
+	// ReasonInvalidDeadline means that the payment requires acceptance, and expires over MaxAcceptanceTime after its block.
+	ReasonInvalidDeadline
+	// ReasonNotReserved means that the member has no such reservation, or none any more.
+	ReasonNotReserved
+	// ReasonUndecided means that the reservation still waits for its payee.
+	ReasonUndecided
+	// ReasonBankCodeInUse means that a bank code would have both a settlement account and another account.
+	ReasonBankCodeInUse
 )
 
 // MaxOpenedAccounts is the number of accounts that one member may open in
@@ -87,6 +103,8 @@ const (
 	StatusRejected = "rejected"
 	// StatusUnknown is the status of ReasonExpiredDate and ReasonUnreadableEnvelope: the member's statement has the outcome.
 	StatusUnknown = "unknown"
+	// StatusReserved is the status of ReasonReserved, which is not final.
+	StatusReserved = "reserved"
 )
 
 var reasonNames = [...]string{
@@ -118,6 +136,14 @@ var reasonNames = [...]string{
 	ReasonExpired:                "expired",
 	ReasonWrongEnvelopeKey:       "wrong_envelope_key",
 	ReasonUnreadableEnvelope:     "unreadable_envelope",
+	ReasonReserved:               "reserved",
+	ReasonRejectedByPayee:        "rejected_by_payee",
+	ReasonPayeeOffline:           "payee_offline",
+	ReasonReservationLimit:       "reservation_limit",
+	ReasonInvalidDeadline:        "invalid_deadline",
+	ReasonNotReserved:            "not_reserved",
+	ReasonUndecided:              "undecided",
+	ReasonBankCodeInUse:          "bank_code_in_use",
 }
 
 // String returns the name used in files and JSON, which is empty for ReasonNone.
@@ -128,13 +154,15 @@ func (reason Reason) String() string {
 	return reasonNames[reason]
 }
 
-// Status returns StatusSettled, StatusUnknown or StatusRejected.
+// Status returns StatusSettled, StatusUnknown, StatusReserved or StatusRejected.
 func (reason Reason) Status() string {
 	switch reason {
 	case ReasonNone:
 		return StatusSettled
 	case ReasonExpiredDate, ReasonUnreadableEnvelope:
 		return StatusUnknown
+	case ReasonReserved:
+		return StatusReserved
 	default:
 		return StatusRejected
 	}
@@ -160,10 +188,12 @@ type Result struct {
 	PayingKey     uint16
 	// IsPayingSession means that the latest claim came from the session that signed this instruction.
 	IsPayingSession bool
-	// CreditorMember owns the creditor of a settled transfer, or the debtor of a defunding. See Purpose.GetParties.
+	// CreditorMember owns the creditor of a transfer that has settled or been reserved, or the debtor of a defunding. See Purpose.GetParties.
 	CreditorMember int
 	// Balance answers a successful read balance instruction, in minor units.
 	Balance int64
+	// ReservedAmount is the part of Balance that reservations hold.
+	ReservedAmount int64
 	// AccountStatus accompanies Balance. Both also answer a successful set status instruction.
 	AccountStatus AccountStatus
 	// PaymentCount counts the records of a partition, or all that a member ever had. See IsRecorded.
@@ -181,6 +211,8 @@ type Result struct {
 	// Repeated accompanies ReasonDuplicateID if another settlement agent has executed the same transfer.
 	// See GetFirstOutcome.
 	Repeated Execution
+	Decided  Decided
+	Position MemberPosition
 }
 
 // Execution is the position of an instruction, and the time of its block in Unix nanoseconds.
@@ -198,11 +230,11 @@ func (result *Result) GetBusinessDay() Date { return max(result.Partition, resul
 // recorded transfers from version 2 on.
 func (result *Result) IsRecorded() bool { return result.Reason.isFinal() && !result.IsUnfenced }
 
-// IsFinalFor reports whether the result is the outcome of transfer: the transfer is recorded, or a trial cluster
-// has executed it outside the paying session.
+// IsFinalFor reports whether the result is the outcome of transfer: the transfer is recorded and not reserved, or a
+// trial cluster has executed it outside the paying session.
 func (result *Result) IsFinalFor(transfer *Fields) bool {
 	if !result.IsUnfenced {
-		return result.IsRecorded()
+		return result.IsRecorded() && result.Reason != ReasonReserved
 	}
 	isRefusedLiquidity := transfer.Purpose.IsLiquidity() && result.Reason == ReasonNotAuthorized
 	return result.Reason.isFinal() && !isRefusedLiquidity && !transfer.IsCancellation
@@ -212,7 +244,8 @@ func (result *Result) IsFinalFor(transfer *Fields) bool {
 func (reason Reason) isFinal() bool {
 	switch reason {
 	case ReasonMalformed, ReasonDuplicateID, ReasonNotPayingSession, ReasonFutureDate, ReasonExpiredDate,
-		ReasonReturnExceedsOriginal, ReasonUnknownOriginal, ReasonAmbiguousOriginal, ReasonWrongEnvelopeKey, ReasonUnreadableEnvelope:
+		ReasonReturnExceedsOriginal, ReasonUnknownOriginal, ReasonAmbiguousOriginal, ReasonWrongEnvelopeKey, ReasonUnreadableEnvelope,
+		ReasonNotReserved, ReasonUndecided:
 		return false
 	default:
 		return true
@@ -262,6 +295,9 @@ func appendTransferFields(buffer []byte, result *Result) []byte {
 		buffer = appendField(buffer, tagRepeatedIndex, uint64(result.Repeated.Index))
 		buffer = appendField(buffer, tagRepeatedTime, uint64(result.Repeated.Time))
 	}
+	if result.Decided.isSet() {
+		buffer = result.Decided.appendFields(buffer)
+	}
 	return appendField(buffer, tagPartition, uint64(result.Partition))
 }
 
@@ -282,6 +318,7 @@ func AppendResult(buffer []byte, result Result) []byte {
 	buffer = appendField(buffer, tagLastSequence, result.LastSequence)
 	buffer = appendField(buffer, tagVersion1Sequence, result.Version1Sequence)
 	buffer = appendField(buffer, tagAccountStatus, uint64(result.AccountStatus))
+	buffer = result.appendReservationFields(buffer)
 	if result.Digest != [sha256.Size]byte{} {
 		buffer = append(append(buffer, tagDigest), result.Digest[:]...)
 	}
@@ -377,5 +414,7 @@ func (result *Result) setField(tag byte, value uint64) {
 		result.Repeated.Index = uint32(value)
 	case tagRepeatedTime:
 		result.Repeated.Time = int64(value)
+	default:
+		result.setAcceptanceField(tag, value)
 	}
 }

@@ -47,6 +47,8 @@ type Transfer struct {
 	// ExpiresAt and Details belong to PurposePayment, and need CompactVersion.
 	ExpiresAt Deadline
 	Details
+	// RequiresAcceptance lets the creditor's member decide on the payment until ExpiresAt, which must be set.
+	RequiresAcceptance bool
 
 	// Purpose is PurposePayment by default. In a defunding, CreditorMember names the owner of Debtor.
 	Purpose Purpose
@@ -138,7 +140,7 @@ func AppendUnsealedTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
 		ID: copyText(transfer.ID), Account: copyText(transfer.Debtor), Creditor: copyText(transfer.Creditor), Amount: transfer.Amount, UETR: copyText(transfer.UETR),
 		EndToEndID: copyText(transfer.EndToEndID), InstructionID: copyText(transfer.InstructionID), TransactionID: copyText(transfer.TransactionID),
 		Date: transfer.Date, CreditorMember: transfer.CreditorMember, HasCreditorMember: transfer.HasCreditorMember,
-		ExpiresAt: transfer.ExpiresAt, Purpose: transfer.Purpose,
+		ExpiresAt: transfer.ExpiresAt, RequiresAcceptance: transfer.RequiresAcceptance, Purpose: transfer.Purpose,
 	}
 	if spelling != transfer.Debtor && accountIDRule.accepts([]byte(spelling), false) {
 		fields.DebtorSpelling = copyText(spelling)
@@ -307,21 +309,22 @@ func cutUvarint(data []byte) (value uint64, size int) {
 // CopyTransfer returns the fields of an instruction of KindTransfer.
 func (instruction *Instruction) CopyTransfer() Transfer {
 	return Transfer{
-		ID:                string(instruction.ID),
-		Debtor:            string(instruction.Account),
-		Creditor:          string(instruction.Creditor),
-		Amount:            instruction.Amount,
-		Reference:         string(instruction.Reference),
-		Date:              instruction.Date,
-		UETR:              string(instruction.UETR),
-		EndToEndID:        string(instruction.EndToEndID),
-		InstructionID:     string(instruction.InstructionID),
-		TransactionID:     string(instruction.TransactionID),
-		CreditorMember:    instruction.CreditorMember,
-		HasCreditorMember: instruction.HasCreditorMember,
-		ExpiresAt:         instruction.ExpiresAt,
-		Details:           instruction.copyDetails(),
-		Purpose:           instruction.Purpose,
-		Original:          instruction.CopyOriginal(),
+		ID:                 string(instruction.ID),
+		Debtor:             string(instruction.Account),
+		Creditor:           string(instruction.Creditor),
+		Amount:             instruction.Amount,
+		Reference:          string(instruction.Reference),
+		Date:               instruction.Date,
+		UETR:               string(instruction.UETR),
+		EndToEndID:         string(instruction.EndToEndID),
+		InstructionID:      string(instruction.InstructionID),
+		TransactionID:      string(instruction.TransactionID),
+		CreditorMember:     instruction.CreditorMember,
+		HasCreditorMember:  instruction.HasCreditorMember,
+		ExpiresAt:          instruction.ExpiresAt,
+		Details:            instruction.copyDetails(),
+		RequiresAcceptance: instruction.RequiresAcceptance,
+		Purpose:            instruction.Purpose,
+		Original:           instruction.CopyOriginal(),
 	}
 }

@@ -10,7 +10,7 @@ import (
 // executePayment executes the next instruction of request, which the window has resolved as transfer.
 func (ledger *Ledger) executePayment(request *application.Request, transfer *resolvedTransfer) {
 	var result payment.Result
-	result.Reason, result.IsUnfenced = ledger.state.checkSessionAndDate(request, transfer.date, false)
+	result.Reason, result.IsUnfenced = ledger.state.checkSessionAndDate(request, transfer.date, transfer.requiresAcceptance)
 	if result.Reason == payment.ReasonNone {
 		ledger.settleTransfer(request, transfer, &result)
 	}
@@ -26,6 +26,10 @@ func (ledger *Ledger) executeInstruction(request *application.Request, index int
 		ledger.recorder.writeResult(ledger.executeUnrecorded(request, index, instruction))
 		return
 	}
+	if instruction.Kind == payment.KindRecordOutcome {
+		ledger.recordOutcome(request, index)
+		return
+	}
 	var result payment.Result
 	result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction)
 	switch {
@@ -36,7 +40,7 @@ func (ledger *Ledger) executeInstruction(request *application.Request, index int
 		result.Reason = payment.ReasonCancelled
 	default:
 		var transfer resolvedTransfer
-		s.directory.resolveTransfer(&ledger.table, request.Member, instruction, &debtor, &creditor, &transfer)
+		ledger.resolveWithBankCodes(request.Member, instruction, &debtor, &creditor, &transfer)
 		ledger.settleTransfer(request, &transfer, &result)
 	}
 	// A gateway of version 2 dates every return, although its caller may rely on an ID that never expires.
@@ -55,6 +59,13 @@ func (ledger *Ledger) executeUnrecorded(request *application.Request, index int,
 		return ledger.state.commitCheckpoint(request.Member, request.Instructions[index])
 	case payment.KindSetStatus:
 		return ledger.executeSetStatus(request, instruction)
+	case payment.KindDecision:
+		return ledger.executeDecision(request, index)
+	case payment.KindSetAcceptance:
+		ledger.state.reservations.getMember(request.Member).mode = payment.AcceptanceMode(request.Instructions[index][1])
+		return payment.Result{}
+	case payment.KindSetSettlementAccount:
+		return payment.Result{Reason: ledger.setSettlementAccount(request.Member, request.Instructions[index])}
 	default:
 		return ledger.executeRead(&request.Context, request.Session, instruction)
 	}
@@ -80,7 +91,7 @@ func (ledger *Ledger) finishTransfer(request *application.Request, result *payme
 
 // admitTransfer makes the checks whose failure does not use up the transfer's ID.
 func (ledger *Ledger) admitTransfer(request *application.Request, transfer *payment.Instruction) (reason payment.Reason, isUnfenced bool) {
-	needsRecord := transfer.IsCancellation || transfer.Kind == payment.KindRefusal
+	needsRecord := transfer.IsCancellation || transfer.RequiresAcceptance || transfer.Kind == payment.KindRefusal
 	reason, isUnfenced = ledger.state.checkSessionAndDate(request, transfer.Date, needsRecord)
 	if reason == payment.ReasonNone && transfer.Purpose == payment.PurposeReturn {
 		reason = ledger.state.admitReturn(&request.Context, transfer)
@@ -122,7 +133,14 @@ func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
 	if refusal != payment.ReasonNone {
 		return refusal
 	}
-	return ledger.addAccount(member, []byte(id))
+	if s.bankCodes.isMappedIBAN(id) {
+		return payment.ReasonBankCodeInUse
+	}
+	reason = ledger.addAccount(member, []byte(id))
+	if reason == payment.ReasonNone && s.version >= versionAcceptance {
+		s.bankCodes.countAccount(id, ledger.table.accountCount-1)
+	}
+	return reason
 }
 
 // executeRead answers an instruction that changes nothing. Any other is malformed.
@@ -145,6 +163,8 @@ func (ledger *Ledger) executeRead(caller *application.Context, session uint64, i
 		return ledger.state.readVersion(caller)
 	case payment.KindFindLiquidity:
 		return ledger.state.findLiquidity(caller.Member, instruction)
+	case payment.KindReadPosition:
+		return ledger.state.readPosition(caller.Member)
 	case payment.KindReadKey:
 		return ledger.state.readKey(caller.Member, int(instruction.Key))
 	case payment.KindReadPartition:
@@ -166,6 +186,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	_ = instruction.Decode(query) // A malformed instruction has no Kind.
 	if instruction.Kind == payment.KindQueryLiquidity {
 		return ledger.state.queryLiquidity(caller.Member, instruction.Sequence), nil
+	}
+	if reservationQuery, isValid := payment.DecodeReservationQuery(query); isValid {
+		return ledger.state.reservations.queryReservations(caller.Member, reservationQuery), nil
 	}
 	if instruction.Kind == payment.KindQueryDay {
 		return ledger.state.queryDay(instruction.Date), nil

@@ -2,11 +2,12 @@
 // transfers between them.
 //
 // Balances are never negative and their sum changes only by funding and defunding. It
-// always fits in an int64. A credit therefore cannot overflow.
+// always fits in an int64. A credit therefore cannot overflow. The table holds each balance less its reserved amounts.
 package ledger
 
 import (
 	"iter"
+	"maps"
 	"os"
 	"sync"
 
@@ -140,8 +141,10 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 		ledger.mutex.Lock()
 		view := ledger.newSnapshot()
 		getOwner, statuses := ledger.getOwnerFunc(), ledger.openingStatuses.clone()
+		var reservedAmounts map[uint32]int64
 		if ledger.state != nil {
 			statuses = ledger.state.statuses.clone()
+			reservedAmounts = maps.Clone(ledger.state.reservations.accountAmounts)
 		}
 		ledger.mutex.Unlock()
 		defer view.Release()
@@ -153,7 +156,8 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 				balances = view.appendBalances(balances[:0], account/balancesPerPage)
 			}
 			record := view.records.getRecord(account)
-			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record), Balance: decodeBalance(balances, offset), Status: statuses.getStatus(account)}) {
+			balance := decodeBalance(balances, offset) + reservedAmounts[uint32(account)]
+			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record), Balance: balance, Status: statuses.getStatus(account)}) {
 				return
 			}
 		}

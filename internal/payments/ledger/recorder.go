@@ -32,6 +32,9 @@ func (r *recorder) finishRequest() {
 	*r = recorder{heldResults: r.heldResults, buffer: r.buffer}
 }
 
+// getNextIndex returns the index in request of the instruction whose result is the next.
+func (r *recorder) getNextIndex() int { return r.writtenCount + r.heldCount }
+
 // writeResult writes the result of the next instruction, which is no record.
 func (r *recorder) writeResult(result payment.Result) {
 	r.flushRecords()
@@ -63,7 +66,7 @@ func (r *recorder) flushRecords() {
 	}
 	request := r.request
 	mayFormGroup := r.state.version >= versionRecordGroups && request.Header != nil && r.heldCount >= payment.MinGroupSize
-	isGroup := mayFormGroup && r.heldCount == len(request.Instructions)
+	isGroup := mayFormGroup && r.heldCount == len(request.Instructions) && int(r.heldResults[0]) <= payment.MaxFirstResultSize
 	record := payment.Record{Sequence: request.Sequence, Time: request.Time.UnixNano()}
 	for rest := r.heldResults; len(rest) > 0; r.writtenCount++ {
 		record.Index = uint32(request.Index + r.writtenCount)

@@ -25,12 +25,12 @@ type resolver struct {
 	addresses []uintptr
 }
 
-// addInstruction sets output, at the latest in the next resolveGroup. Its value is zero unless data is a payment.
+// addInstruction sets output, at the latest in the next resolveGroup. Its value is zero unless data is a payment that names no bank code.
 func (r *resolver) addInstruction(view *accountView, member int, data []byte, output *resolvedTransfer) {
 	instruction := &r.instructions[r.count]
 	decodeUnderVersion(instruction, data, view.version)
 	isPayment := instruction.Kind == payment.KindTransfer && instruction.Purpose == payment.PurposePayment && !instruction.IsCancellation
-	if !isPayment || instruction.Version < versionState {
+	if !isPayment || instruction.Version < versionState || instruction.Envelope.HidesAccount() {
 		*output = resolvedTransfer{}
 		return
 	}

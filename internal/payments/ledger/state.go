@@ -21,8 +21,10 @@ type state struct {
 	// recoveries is by member, and nil before versionRecovery.
 	recoveries []recovery
 	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
-	version     int
-	statusOrder statusOrder
+	version      int
+	statusOrder  statusOrder
+	reservations reservationTable
+	bankCodes    bankCodeTable
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 
@@ -89,7 +91,8 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		s.payers[key.Member].LastSequence = max(s.payers[key.Member].LastSequence, key.LastSequence)
 	}
 	s.updateRecoveries(&epoch)
-	s.raiseVersion(epoch.Version)
+	s.raiseVersion(epoch.Version, &ledger.table)
+	ledger.endReservationsOfFormerMembers()
 }
 
 func (c *calendar) checkDate(date payment.Date) payment.Reason {

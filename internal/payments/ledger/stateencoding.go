@@ -27,7 +27,7 @@ import (
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
-//	from version 5, the version (1 byte)
+//	from version 5, the version (1 byte), the list of bankCodeUse, and the reservationTable
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -89,6 +89,7 @@ func (s *state) encode(balancePageCount int) []byte {
 	}
 	if s.version >= versionStoredVersion {
 		buffer = append(buffer, uint8(s.version))
+		buffer = s.reservations.appendEncoding(s.bankCodes.appendEncoding(buffer))
 	}
 	s.encodedSize = len(buffer)
 	return buffer
@@ -180,7 +181,7 @@ func decodeList[T any](d *stateDecoder) []T {
 }
 
 // decodeVersionedSections decodes what each version after versionState has appended, and sets s.version.
-func (d *stateDecoder) decodeVersionedSections(s *state) {
+func (d *stateDecoder) decodeVersionedSections(s *state, accountCount int) {
 	s.version = versionState
 	if len(d.data) > 0 {
 		s.version = versionRecovery
@@ -198,6 +199,8 @@ func (d *stateDecoder) decodeVersionedSections(s *state) {
 		if d.err == nil && s.version < versionStoredVersion {
 			d.err = fmt.Errorf("the stored protocol version is %d, expected at least %d", version, versionStoredVersion)
 		}
+		d.decodeBankCodes(&s.bankCodes, accountCount)
+		d.decodeReservations(&s.reservations, len(s.payers), accountCount)
 	}
 }
 
@@ -232,7 +235,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeStatuses(&s.statuses, t.accountCount)
 	d.decodeDays(s)
 	d.decodeLiquidity(&s.liquidity)
-	d.decodeVersionedSections(s)
+	d.decodeVersionedSections(s, t.accountCount)
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

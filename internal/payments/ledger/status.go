@@ -118,7 +118,8 @@ func (ledger *Ledger) executeSetStatus(request *application.Request, instruction
 		return result
 	}
 	ledger.state.statuses.setStatus(account, instruction.Status)
-	return payment.Result{Balance: result.Balance, AccountStatus: instruction.Status}
+	result.AccountStatus = instruction.Status
+	return result
 }
 
 // readAccount returns the number, balance and status of an account of member.
@@ -129,6 +130,8 @@ func (ledger *Ledger) readAccount(member int, exactID []byte) (account int, resu
 	}
 	if result = ledger.readBalance(member, &found); result.Reason == payment.ReasonNone {
 		result.AccountStatus = ledger.state.statuses.getStatus(found.account)
+		result.ReservedAmount = ledger.state.reservations.accountAmounts[uint32(found.account)]
+		result.Balance += result.ReservedAmount
 	}
 	return found.account, result
 }

@@ -19,6 +19,7 @@ type resolvedTransfer struct {
 	date             payment.Date
 	// accountReason takes precedence over the statuses of the accounts, and memberReason does not.
 	accountReason, memberReason payment.Reason
+	requiresAcceptance          bool
 	// isResolved is false in the zero value.
 	isResolved bool
 }
@@ -31,6 +32,7 @@ func (d *directory) resolveTransfer(t *table, member int, transfer *payment.Inst
 	resolved.expiresAt = transfer.ExpiresAt
 	resolved.envelope = transfer.Envelope
 	resolved.date = transfer.Date
+	resolved.requiresAcceptance = transfer.RequiresAcceptance
 	resolved.accountReason = d.checkAccounts(t, member, transfer, debtor, creditor)
 	if resolved.accountReason != payment.ReasonNone {
 		return
@@ -68,6 +70,12 @@ func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instru
 // settleTransfer makes the remaining checks of an admitted transfer of request, moves its amount, and completes result.
 func (ledger *Ledger) settleTransfer(request *application.Request, transfer *resolvedTransfer, result *payment.Result) {
 	result.Reason = ledger.state.checkTransfer(request, transfer)
+	if transfer.requiresAcceptance && result.Reason == payment.ReasonNone {
+		result.Reason = ledger.applyAcceptanceMode(request, transfer)
+		if result.Reason == payment.ReasonReserved {
+			result.CreditorMember = int(transfer.creditorMember)
+		}
+	}
 	if result.Reason == payment.ReasonNone {
 		result.Reason = ledger.table.transferBalance(int(transfer.debtor), int(transfer.creditor), transfer.amount)
 	}

@@ -44,22 +44,25 @@ const (
 	versionCancellations = payment.CancellationVersion
 	// versionRecordGroups hashes the records of a whole request as a payment.RecordGroup.
 	versionRecordGroups = payment.GroupVersion
+	// versionAcceptance adds reservations and settlement accounts.
+	versionAcceptance = payment.AcceptanceVersion
 )
 
 // versionMigrations holds what must happen to the state, once, when a version activates.
-var versionMigrations = map[int]func(*state){
-	versionLiquidityFilters: func(s *state) {
+var versionMigrations = map[int]func(*state, *table){
+	versionLiquidityFilters: func(s *state, _ *table) {
 		s.liquidity.createFilters(&s.calendar)
 		s.boundUnheldRejections()
 	},
+	versionAcceptance: func(s *state, t *table) { s.bankCodes = t.scanBankCodes() },
 }
 
 // raiseVersion runs the migration of each version above s.version, up to and including version.
-func (s *state) raiseVersion(version int) {
+func (s *state) raiseVersion(version int, t *table) {
 	for s.version < version {
 		s.version++
 		if migrate := versionMigrations[s.version]; migrate != nil {
-			migrate(s)
+			migrate(s, t)
 		}
 	}
 }

@@ -159,6 +159,7 @@ func (w *window) resolveRange(r *resolver, start, end int) {
 // an account changes the meaning of no ID that already names one.
 func (ledger *Ledger) isCurrent(transfer *resolvedTransfer) bool {
 	view := &ledger.window.view
-	mayNameNewAccount := transfer.accountReason == payment.ReasonUnknownAccount && ledger.table.accountCount != view.table.accountCount
+	mayNameNewAccount := transfer.accountReason == payment.ReasonUnknownAccount &&
+		(ledger.table.accountCount != view.table.accountCount || ledger.state.bankCodes.mappedCount > 0)
 	return transfer.isResolved && ledger.state.directory == view.directory && !mayNameNewAccount
 }

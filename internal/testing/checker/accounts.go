@@ -32,7 +32,7 @@ func (l *sequentialLedger) setStatus(call *ledgerCall, account ledgerAccount) pa
 	if !isStale {
 		l.statuses[account.index] = l.instruction.Status
 	}
-	return payment.Result{Balance: l.balances[account.index], AccountStatus: l.statuses[account.index]}
+	return l.describeAccount(account)
 }
 
 // checkNamedMember compares the member that a transfer names with the owner of the account with id.
@@ -40,7 +40,7 @@ func (l *sequentialLedger) checkNamedMember(account ledgerAccount, id []byte) pa
 	switch isNamed := l.instruction.HasCreditorMember; {
 	case isNamed && l.instruction.CreditorMember != account.owner:
 		return payment.ReasonWrongCreditorMember
-	case !isNamed && account.version >= protocol.Version2 && !payment.IsValidIBAN(string(id)):
+	case !isNamed && !l.instruction.Envelope.HidesCreditor && account.version >= protocol.Version2 && !payment.IsValidIBAN(string(id)):
 		return payment.ReasonCreditorMemberRequired
 	}
 	return payment.ReasonNone
@@ -80,7 +80,7 @@ func (l *sequentialLedger) fundAccount(call *ledgerCall, account ledgerAccount, 
 }
 
 func (l *sequentialLedger) defundAccount(call *ledgerCall, account ledgerAccount, amount int64) payment.Result {
-	if l.balances[account.index] < amount {
+	if l.getAvailableBalance(account) < amount {
 		return payment.Result{Reason: payment.ReasonInsufficientFunds}
 	}
 	l.liquidity -= amount

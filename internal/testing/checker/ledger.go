@@ -64,6 +64,8 @@ type sequentialLedger struct {
 	output      *LedgerState
 
 	pendingRecords []pendingRecord
+
+	acceptance ledgerAcceptance
 }
 
 type ledgerAccount struct {
@@ -91,6 +93,7 @@ func newSequentialLedger(generator payment.AccountGenerator, accountCount int, r
 		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{}, liquidityByAgent: map[int][]settledLiquidity{},
 		statuses: map[int]payment.AccountStatus{}, statusSequences: map[int]uint64{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
+		acceptance: newLedgerAcceptance(),
 	}
 	l.clock, _ = ledger.NewDayClock(rules.Schedule) // Loading the cluster file has validated it.
 	for index := range l.balances {
@@ -114,11 +117,15 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	}
 	l.findRejectionPartitions(call.committee.Version)
 	l.advanceDay(call)
+	l.endReservationsOfFormerMembers(call.committee)
+	l.acceptance.instructionData = data
 	switch {
 	case !isValid || instruction.Kind == payment.KindTransfer && instruction.Version == 1:
 	case instruction.Version == 5 && call.committee.Version < protocol.Version5:
 	case instruction.Kind == payment.KindTransfer || instruction.Kind == payment.KindRefusal:
 		result = l.executeTransfer(call, data)
+	case instruction.Kind >= payment.KindSetAcceptance && instruction.Kind <= payment.KindSetSettlementAccount:
+		result = l.executeAcceptanceInstruction(call, data)
 	case instruction.Kind == payment.KindFindLiquidity:
 		result = l.findLiquidity(call)
 	case instruction.Kind == payment.KindQueryDay || instruction.Kind == payment.KindQueryLiquidity:
@@ -181,6 +188,12 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 	account, accountReason := l.findAccount(call.committee.Version, id, member)
 	isTransfer := instruction.Kind == payment.KindTransfer
 	creditor, creditorReason := l.findAccount(call.committee.Version, instruction.Creditor, -1)
+	if instruction.Envelope.HidesDebtor {
+		account, accountReason = l.findSettlementAccount(instruction.Account)
+	}
+	if instruction.Envelope.HidesCreditor {
+		creditor, creditorReason = l.findSettlementAccount(instruction.Creditor)
+	}
 	var reason payment.Reason
 	switch {
 	case instruction.Kind == payment.KindOpenAccount && accountReason != payment.ReasonUnknownAccount:
@@ -191,6 +204,8 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 		reason = l.openAccount(call.committee.Version, member, string(id))
 	case isTransfer && instruction.Amount < 1:
 		reason = payment.ReasonInvalidAmount
+	case isTransfer && (l.isOffLedger(instruction.Account, accountReason) || l.isOffLedger(instruction.Creditor, creditorReason)):
+		reason = payment.ReasonWrongEnvelopeKey
 	case accountReason == payment.ReasonUnknownAccount || isTransfer && creditorReason == payment.ReasonUnknownAccount:
 		reason = payment.ReasonUnknownAccount
 	case accountReason != payment.ReasonNone || isTransfer && creditorReason != payment.ReasonNone:
@@ -200,7 +215,7 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 	case instruction.Kind == payment.KindSetStatus:
 		return l.setStatus(call, account)
 	case !isTransfer:
-		return payment.Result{Balance: l.balances[account.index], AccountStatus: l.statuses[account.index]}
+		return l.describeAccount(account)
 	case !call.committee.IsActive(protocol.MemberID(creditor.owner)):
 		reason = payment.ReasonAccountBlocked
 	default:
@@ -215,8 +230,14 @@ func (l *sequentialLedger) moveFunds(call *ledgerCall, debtor, creditor ledgerAc
 		l.checkStatus(debtor, payment.AccountDebitsBlocked), l.checkStatus(creditor, payment.AccountCreditsBlocked),
 		l.checkNamedMember(creditor, l.instruction.Creditor), l.checkEnvelopeKey(call, creditor),
 	)
-	if reason != payment.ReasonNone || amount > l.balances[debtor.index] {
+	if reason == payment.ReasonNone && l.instruction.RequiresAcceptance {
+		reason = l.checkAcceptance(call, creditor)
+	}
+	if reason != payment.ReasonNone || amount > l.getAvailableBalance(debtor) {
 		return payment.Result{Reason: cmp.Or(reason, payment.ReasonInsufficientFunds)}
+	}
+	if l.instruction.RequiresAcceptance && l.acceptance.modes[creditor.owner] == payment.AcceptanceManual {
+		return l.reserveAmount(call, debtor, creditor)
 	}
 	l.balances[debtor.index] -= amount
 	l.balances[creditor.index] += amount
@@ -242,6 +263,8 @@ func (l *sequentialLedger) openAccount(version protocol.Version, member int, id 
 	switch isVersion1 := version == protocol.Version1; {
 	case !isVersion1 && l.checkIBAN(member, normalized) != payment.ReasonNone:
 		return l.checkIBAN(member, normalized)
+	case l.isOffLedger([]byte(normalized), payment.ReasonUnknownAccount):
+		return payment.ReasonBankCodeInUse
 	case l.openedCounts[member] >= quota:
 		return payment.ReasonAccountLimit
 	case isVersion1 && id != normalized:

@@ -62,7 +62,7 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	isUnfenced := !payer.isPayingSession(call)
 	isOnlyRecord := l.instruction.IsCancellation || l.instruction.Kind == payment.KindRefusal
 	switch {
-	case !l.mayPay(call) || isUnfenced && isOnlyRecord:
+	case !l.mayPay(call) || isUnfenced && (isOnlyRecord || l.instruction.RequiresAcceptance):
 		return payment.Result{Reason: payment.ReasonNotPayingSession}
 	case date > l.today:
 		return payment.Result{Reason: payment.ReasonFutureDate, IsUnfenced: isUnfenced}
@@ -88,12 +88,19 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	default:
 		result = l.applyToAccounts(call)
 	}
-	if result.IsUnfenced = isUnfenced; isUnfenced {
+	result.IsUnfenced = isUnfenced
+	if isUnfenced || result.Reason == payment.ReasonWrongEnvelopeKey {
 		return result
 	}
 	if call.committee.Version >= protocol.Version4 && l.instruction.IsVersion2Return() {
 		date = 0
 	}
+	return l.addRecord(call, data, date, result)
+}
+
+// addRecord completes the result of data, which has date or none, and adds both to the signer's records.
+func (l *sequentialLedger) addRecord(call *ledgerCall, data []byte, date payment.Date, result payment.Result) payment.Result {
+	payer := l.getPayer(call.getMember())
 	if date > 0 {
 		result.Partition = l.today
 	} else if payer.undatedBound < call.sequence {

@@ -29,7 +29,8 @@ func (l *sequentialLedger) isRecordGroup(request *protocol.Request) bool {
 			payload = protocol.AppendItem(payload, pending.Instruction)
 		}
 	}
-	return len(l.pendingRecords) >= payment.MinGroupSize && len(payload) == len(request.Payload)
+	return len(l.pendingRecords) >= payment.MinGroupSize && len(payload) == len(request.Payload) &&
+		len(l.pendingRecords[0].Result) <= payment.MaxFirstResultSize
 }
 
 // finishRequest hashes the pending records, and returns the results of request with the trailer of a group, if it is one.

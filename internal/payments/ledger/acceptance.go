@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// getReservationLimit returns the number of reservations that each payer may have.
+func (s *state) getReservationLimit() int {
+	return min(max(sharedReservationLimit/len(s.payers), minReservationLimit), maxReservationLimit)
+}
+
+// applyAcceptanceMode returns ReasonNone if transfer, which requires acceptance and has passed checkTransfer, settles at
+// once. With ReasonReserved it has reserved the amount. The transfer is the next instruction of request.
+func (ledger *Ledger) applyAcceptanceMode(request *application.Request, transfer *resolvedTransfer) payment.Reason {
+	s := ledger.state
+	switch mode := s.reservations.getMember(int(transfer.creditorMember)).mode; {
+	case time.UnixMilli(int64(transfer.expiresAt)).After(request.Time.Add(payment.MaxAcceptanceTime)):
+		return payment.ReasonInvalidDeadline
+	case mode == payment.AcceptanceAutomatic:
+		return payment.ReasonNone
+	case mode == payment.AcceptanceOffline:
+		return payment.ReasonPayeeOffline
+	case ledger.table.getBalance(int(transfer.debtor)) < transfer.amount:
+		return payment.ReasonInsufficientFunds
+	case s.reservations.getMember(request.Member).outgoing.getLength() >= s.getReservationLimit():
+		return payment.ReasonReservationLimit
+	}
+	index := ledger.recorder.getNextIndex()
+	ledger.table.addBalance(int(transfer.debtor), -transfer.amount)
+	s.reservations.addReservation(request.Member, payment.Position{Sequence: request.Sequence, Index: uint32(request.Index + index)}, &reservation{
+		amount: transfer.amount, deadline: transfer.expiresAt, debtor: transfer.debtor, creditor: transfer.creditor,
+		payee: transfer.creditorMember, isDated: transfer.date != 0, transferHash: hashTransfer(request.Instructions[index]),
+	})
+	return payment.ReasonReserved
+}
+
+// executeDecision executes the instruction of payment.KindDecision at index of request.
+func (ledger *Ledger) executeDecision(request *application.Request, index int) payment.Result {
+	s := ledger.state
+	decision, _ := payment.DecodeDecision(request.Instructions[index]) // Decode has validated it.
+	payer, reserved := s.reservations.findUndecided(request.Member, &decision)
+	if reserved == nil {
+		return payment.Result{Reason: payment.ReasonNotReserved}
+	}
+	outcome := reservationOutcome{
+		execution: payment.Execution{Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano()},
+		day:       s.calendar.Today,
+	}
+	hasPayerLeft := s.directory.members[payer].IsRetired
+	switch {
+	case reserved.deadline.HasPassed(request.Time):
+		outcome.reason = payment.ReasonExpired
+	case decision.Verdict == payment.VerdictRelease:
+		return payment.Result{Reason: payment.ReasonUndecided}
+	case decision.Verdict == payment.VerdictReject:
+		outcome.reason = payment.ReasonRejectedByPayee
+		outcome.reasonCode = decision.ReasonCode
+	case hasPayerLeft:
+		// A vote may have given the debtor to a member whose statement would lack the debit.
+		outcome.reason = payment.ReasonAccountBlocked
+	default:
+		outcome.reason = s.statuses.checkAccount(int(reserved.creditor), payment.AccountCreditsBlocked)
+	}
+	result := payment.Result{
+		Reason: outcome.reason, CreditorMember: int(reserved.payee), Today: outcome.day,
+		Decided: payment.Decided{Reservation: decision.Reservation, Payer: uint16(payer), ReasonCode: outcome.reasonCode},
+	}
+	if outcome.reason == payment.ReasonNone {
+		ledger.table.addBalance(int(reserved.creditor), reserved.amount)
+		s.day.addPayment(payer, int(reserved.payee), reserved.amount)
+	} else {
+		ledger.table.addBalance(int(reserved.debtor), reserved.amount)
+	}
+	s.reservations.removeIncoming(payer, decision.Reservation, reserved)
+	own := s.reservations.getMember(payer)
+	if hasPayerLeft {
+		own.outgoing.removeValue(decision.Reservation)
+		return result
+	}
+	reserved.outcome = outcome
+	own.decided.appendValue(reserved.getDecisionPosition(), decision.Reservation)
+	return result
+}
+
+// recordOutcome executes the instruction of payment.KindRecordOutcome at index of request.
+func (ledger *Ledger) recordOutcome(request *application.Request, index int) {
+	position := payment.GetRecordedReservation(request.Instructions[index])
+	own := ledger.state.reservations.getMember(request.Member)
+	reserved := own.outgoing.findValue(position)
+	var result payment.Result
+	result.Reason, _ = ledger.state.checkSessionAndDate(request, 0, true)
+	isDated := false
+	switch {
+	case result.Reason != payment.ReasonNone:
+	case reserved == nil:
+		result.Reason = payment.ReasonNotReserved
+	case !reserved.isDecided():
+		result.Reason = payment.ReasonUndecided
+	default:
+		isDated = reserved.isDated
+		result.Reason = reserved.outcome.reason
+		result.CreditorMember = int(reserved.payee)
+		result.Decided = payment.Decided{Day: reserved.outcome.day, ReasonCode: reserved.outcome.reasonCode, Execution: reserved.outcome.execution}
+		own.decided.removeValue(reserved.getDecisionPosition())
+		own.outgoing.removeValue(position)
+	}
+	ledger.finishTransfer(request, &result, isDated)
+}
+
+// endReservationsOfFormerMembers removes the outcomes that no payer is left to record, and releases the reservations
+// that neither party is left to end.
+func (ledger *Ledger) endReservationsOfFormerMembers() {
+	s := ledger.state
+	for payer, own := range s.reservations.members {
+		if own == nil || !s.directory.members[payer].IsRetired {
+			continue
+		}
+		var remaining positionList[reservation]
+		for position, reserved := range own.outgoing.listValues(payment.Position{}) {
+			switch {
+			case reserved.isDecided():
+			case s.directory.members[reserved.payee].IsRetired:
+				ledger.table.addBalance(int(reserved.debtor), reserved.amount)
+				s.reservations.removeIncoming(payer, position, reserved)
+			default:
+				remaining.appendValue(position, *reserved)
+			}
+		}
+		own.outgoing = remaining
+		own.decided = positionList[payment.Position]{}
+	}
+}
+
+// readPosition executes payment.KindReadPosition.
+func (s *state) readPosition(member int) payment.Result {
+	own, totals := s.reservations.getMember(member), &s.day.members[member]
+	position := payment.MemberPosition{
+		NetAmount: getSaturatedNetPosition(totals), IncomingAmount: own.incomingAmount, IncomingCount: uint32(own.incoming.getLength()),
+		OutgoingCount: uint32(own.outgoing.getLength() - own.decided.getLength()), DecidedCount: uint32(own.decided.getLength()), Mode: own.mode,
+	}
+	if position.IncomingCount > 0 {
+		position.OldestIncomingSequence = own.incoming.entries[0].sequence
+	}
+	return payment.Result{Today: s.calendar.Today, Balance: totals.Closing, ReservedAmount: own.outgoingAmount, Position: position}
+}
+
+func getSaturatedNetPosition(totals *payment.MemberDay) int64 {
+	switch net := totals.GetNetPosition(); {
+	case net.IsInt64():
+		return net.Int64()
+	case net.Sign() < 0:
+		return math.MinInt64
+	default:
+		return math.MaxInt64
+	}
+}
