@@ -31,7 +31,9 @@ func (fields *Fields) AppendCompact(buffer []byte) []byte {
 
 // appendPrefixes appends what precedes the first byte of either layout.
 func (fields *Fields) appendPrefixes(buffer []byte) []byte {
-	if fields.IsCancellation {
+	if fields.IsExpiry {
+		buffer = append(buffer, byte(expiryTag))
+	} else if fields.IsCancellation {
 		buffer = append(buffer, byte(cancellationTag))
 	}
 	if fields.Purpose != PurposePayment {

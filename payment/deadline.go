@@ -54,3 +54,31 @@ func (fields *Fields) cutDeadline(data []byte) (rest []byte, isValid bool) {
 	fields.ExpiresAt = Deadline(loadNumber(data, deadlineSize))
 	return data[deadlineSize:], fields.ExpiresAt.isInRange()
 }
+
+// ExpiryOverhead is the size that AppendExpiry adds to a transfer.
+const ExpiryOverhead = 1
+
+// expiryTag precedes a KindTransfer with a deadline.
+const expiryTag Kind = 0x19
+
+// AppendExpiry is AppendCancellation whose reason is ReasonExpired, for an encoded transfer with a deadline.
+func AppendExpiry(buffer, transfer []byte) []byte {
+	return append(append(buffer, byte(expiryTag)), transfer...)
+}
+
+func (instruction *Instruction) decodeExpiry(transfer []byte) (isValid bool) {
+	if !instruction.decodeTransfer(transfer) || instruction.ExpiresAt == 0 {
+		return false
+	}
+	instruction.IsCancellation = true
+	instruction.IsExpiry = true
+	return true
+}
+
+// GetCancellationReason returns the reason that the ledger records for a decoded cancellation of CancellationVersion.
+func (fields *Fields) GetCancellationReason() Reason {
+	if fields.IsExpiry {
+		return ReasonExpired
+	}
+	return ReasonCancelled
+}

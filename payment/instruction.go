@@ -183,6 +183,8 @@ type Fields struct {
 	RequiresAcceptance bool
 	// hidesDebtor and hidesCreditor are set by HideAccounts.
 	hidesDebtor, hidesCreditor bool
+	// IsExpiry marks a cancellation of AppendExpiry.
+	IsExpiry bool
 	// Account is the debtor of a transfer, or the account to open or read.
 	Account []byte
 
@@ -257,6 +259,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 	case kind == cancellationTag:
 		kind, version, isValid = KindTransfer, CancellationVersion, instruction.decodeAnyPurpose(data[1:])
 		instruction.IsCancellation = isValid
+	case kind == expiryTag:
+		kind, isValid = KindTransfer, instruction.decodeExpiry(data[1:])
 	case kind == KindRefusal:
 		version, isValid = CancellationVersion, instruction.decodeRefusal(data[1:])
 	case kind == KindFindLiquidity:

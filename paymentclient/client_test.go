@@ -47,11 +47,10 @@ func TestClientLeavesAGatewayWithInvalidCredentials(t *testing.T) {
 }
 
 func TestFieldsThatTheAPILacksAreRefused(t *testing.T) {
-	withDeadline, withName := testTransfer, testTransfer
-	withDeadline.ExpiresAt = 1
+	withName := testTransfer
 	withName.CreditorName = "ACME S.A."
 	settled := cannedResponse{status: http.StatusOK, body: `{"outcomes": [{"id": "p", "status": "settled"}]}`}
-	for field, transfer := range map[string]payment.Transfer{"expires_at": withDeadline, "creditor_name": withName} {
+	for field, transfer := range map[string]payment.Transfer{"creditor_name": withName} {
 		_, err := newTestClient(t, settled).Pay(t.Context(), transfer)
 		require.ErrorIs(t, err, ErrRefused)
 		require.ErrorContains(t, err, field)

@@ -93,8 +93,11 @@ func (c *Client) PayBatch(ctx context.Context, transfers []payment.Transfer) ([]
 
 // validateTransfer also refuses the fields that api.NewPayment omits.
 func validateTransfer(transfer *payment.Transfer) error {
-	if name := transfer.FindCompactField(); name != "" {
+	if name := transfer.FindDetail(); name != "" {
 		return &payment.FieldError{Field: name, Problem: "is not supported by the gateway's API"}
+	}
+	if transfer.RequiresAcceptance {
+		return &payment.FieldError{Field: "requires_acceptance", Problem: "is not supported by the gateway's API"}
 	}
 	return transfer.Validate()
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -78,7 +79,7 @@ func TestOwnRowsOfAnExportRepeatAndNoOtherOutputPays(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, getOutput("export payments"), export)
 	// Release v0.4.0 exported such a row without a checksum.
-	rowWithoutChecksum := lines[2][:strings.LastIndex(lines[2], ",")] + ",\n"
+	rowWithoutChecksum := regexp.MustCompile(`v1-[0-9a-f]+`).ReplaceAllString(lines[2], "")
 	requireFailure(t, "line 2: checksum is empty", c.getArguments(0, "submit "+writeTemporaryFile(t, lines[0]+rowWithoutChecksum))...)
 }
 

@@ -7,15 +7,20 @@ import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
 const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20, MAX_PROOF_SIZE = 4 << 20;
-const CANCELLATION_TAG = 17, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 4096;
+const CANCELLATION_TAG = 17, EXPIRY_TAG = 25, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 4096;
 const PURPOSES = ["payment", "funding", "defunding", "return"];
 const REASONS = [
   "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",
   "account_limit", "malformed_instruction", "not_paying_session", "future_date", "expired_date", "ambiguous_account",
   "wrong_creditor_member", "creditor_member_required", "invalid_iban", "bank_code_not_owned", "account_blocked",
   "account_closed", "account_not_empty", "liquidity_limit", "return_exceeds_original", "unknown_original",
-  "ambiguous_original", "cancelled",
+  "ambiguous_original", "cancelled", "expired",
 ];
+// Each country of a packed IBAN, with the length of its IBANs.
+const IBAN_FORMATS = `AD24 AE23 AL28 AT20 AZ28 BA20 BE16 BG22 BH22 BI27 BR29 BY28 CH21 CR22 CY28 CZ24 DE22 DJ27 DK18 DO28 EE20 EG29 ES24
+  FI18 FK18 FO18 FR27 GB22 GE22 GI23 GL18 GR27 GT28 HN28 HR21 HU28 IE22 IL23 IQ23 IS26 IT27 JO30 KW30 KZ20 LB28 LC32
+  LI21 LT20 LU20 LV21 LY25 MC27 MD24 ME22 MK19 MN20 MR27 MT31 MU30 NI28 NL18 NO15 OM23 PK24 PL28 PS29 PT25 QA29 RO24
+  RS22 RU33 SA24 SC31 SD18 SE24 SI19 SK24 SM27 SO23 ST25 SV28 TL23 TN24 TR26 UA29 VA22 VG24 XK20 YE30 ZZ22`.split(/\s+/);
 
 class ByteReader {
   offset = 0;
@@ -147,12 +152,32 @@ function verifyEpochProof(cluster, committee, proof) {
   return last.change;
 }
 
+const readUuid = (reader) => [4, 2, 2, 2, 6].map((size) => reader.readFixed(size).toString("hex")).join("-");
+
 function readIdentifier(reader, paymentId) {
   const first = reader.readNumber(1);
   if (first === 240) return reader.readText(reader.readNumber(1));
-  if (first === 241) return [4, 2, 2, 2, 6].map((size) => reader.readFixed(size).toString("hex")).join("-");
+  if (first === 241) return readUuid(reader);
   if (first === 242) return paymentId;
   return reader.readText(first >> 4) + reader.readFixed(first & 15).toString("hex");
+}
+
+function readDigits(reader, digitCount) {
+  if (digitCount === 0) return "";
+  const size = Math.ceil((10n ** BigInt(digitCount) - 1n).toString(2).length / 8);
+  return String(reader.readLittleEndian(size)).padStart(digitCount, "0");
+}
+
+function readPackedAccount(reader) {
+  const form = reader.readNumber(1);
+  if (form === 225) return readIdentifier(reader);
+  const format = IBAN_FORMATS[form % 112], country = format.slice(0, 2);
+  const prefix = form < 112 ? "" : reader.readText(reader.readNumber(1));
+  const digitCount = Number(format.slice(2)) - 4 - prefix.length;
+  const lowDigits = readDigits(reader, Math.min(digitCount, 16));
+  const bban = prefix + readDigits(reader, Math.max(digitCount - 16, 0)) + lowDigits;
+  const number = BigInt([...`${bban}${country}00`].map((character) => parseInt(character, 36)).join(""));
+  return country + String(98n - (number % 97n)).padStart(2, "0") + bban;
 }
 
 function decodeInstruction(cluster, data) {
@@ -164,9 +189,9 @@ function decodeInstruction(cluster, data) {
     [payment.id, payment.debtor, payment.creditor] = [...reader.readFixed(3)].map((size) => reader.readText(size));
     return { ...payment, reference: reader.readText(reader.remainingSize) };
   }
-  if (flags === CANCELLATION_TAG) flags = reader.readNumber(1);
-  assert(flags >= 128 || (flags >= 65 && flags <= 67), "the instruction is not a payment");
-  if (flags < 128) {
+  if (flags === CANCELLATION_TAG || flags === EXPIRY_TAG) flags = reader.readNumber(1);
+  assert(flags >= 96 || (flags >= 65 && flags <= 67), "the instruction is not a payment");
+  if (flags < 96) {
     payment.purpose = PURPOSES[flags - 64];
     if (payment.purpose === "return") {
       const [sequence, index, member] = [8, 4, 2].map((size) => Number(reader.readLittleEndian(size)));
@@ -177,16 +202,20 @@ function decodeInstruction(cluster, data) {
     }
     flags = reader.readNumber(1);
   }
+  const isCompact = flags < 128, compactFlags = isCompact ? flags : 0;
+  if (isCompact) flags = (compactFlags & 1) | (compactFlags & 16 ? reader.readNumber(1) : 0);
+  const readAccount = isCompact ? readPackedAccount : readIdentifier;
   payment.amount = formatSigned(reader.readVarint());
-  payment.id = readIdentifier(reader);
-  payment.debtor = payment.purpose === "funding" ? "" : readIdentifier(reader);
-  payment.creditor = payment.purpose === "defunding" ? "" : readIdentifier(reader);
+  payment.id = compactFlags & 2 ? readUuid(reader) : readIdentifier(reader);
+  payment.debtor = payment.purpose === "funding" ? "" : readAccount(reader);
+  payment.creditor = payment.purpose === "defunding" ? "" : readAccount(reader);
   if (flags & 1) payment.date = new Date(Number(reader.readLittleEndian(2)) * 86_400_000).toISOString().slice(0, 10);
   if (flags & 2) payment.expected_creditor_member = Number(reader.readLittleEndian(2));
   ["uetr", "end_to_end_id", "instruction_id", "transaction_id"].forEach((name, index) => {
     if (flags & (4 << index)) payment[name] = readIdentifier(reader, payment.id);
   });
   if (flags & 64) reader.readFixed(reader.readNumber(1));
+  if (compactFlags & 8) payment.expires_at = formatTime(reader.readLittleEndian(6) * 1_000_000n);
   return { ...payment, reference: reader.readText(reader.remainingSize) };
 }
 

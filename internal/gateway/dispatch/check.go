@@ -21,6 +21,10 @@ func (t *Term) checkGroup(added *group, operations []*operation) {
 	for index, candidate := range added.operations {
 		candidate.applyHistory(&histories[index], current)
 	}
+	if err := t.checkFields(added.operations); err != nil {
+		t.queue.withdrawGroup(added, err)
+		return
+	}
 	stale := t.checkOperations(added, histories)
 	// The last row precedes no other, so its refusal cannot reorder the batch, unless further groups follow.
 	if !added.isOrdered {

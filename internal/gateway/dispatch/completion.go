@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"time"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
@@ -105,6 +106,7 @@ func (c *completer) applyReply(request *sentRequest) error {
 		return err
 	}
 	blockTime := reply.Time.UnixNano()
+	c.latestBlockTime.Store(&blockTimeSample{blockTime: reply.Time, receivedAt: time.Now()})
 	for offset, current := range request.operations {
 		current.record = outgoingindex.Record{
 			Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + offset), Time: blockTime,

@@ -167,9 +167,10 @@ func (d *dispatcher) retireRequest(request *sentRequest) {
 // listInstructions puts the record of a refused row in its position, so that no later row executes without it.
 func (d *dispatcher) listInstructions(operations []*operation) [][]byte {
 	instructions := make([][]byte, len(operations))
+	now := time.Now()
 	for index, current := range operations {
 		if current.mayExecute() {
-			instructions[index] = current.data
+			instructions[index] = current.getInstruction(now)
 		} else {
 			instructions[index] = d.encodeRefusal(current.getRefusal())
 		}

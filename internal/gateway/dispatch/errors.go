@@ -41,7 +41,7 @@ func markUnlessRefused(err error) error {
 	if _, isStale := errors.AsType[*StaleError](err); isStale {
 		return err
 	}
-	for _, refusal := range []error{ErrOverloaded, ErrCallerRevoked, ErrCancellationUndecided} {
+	for _, refusal := range []error{ErrOverloaded, ErrCallerRevoked, ErrCancellationUndecided, ErrFieldUnavailable} {
 		if errors.Is(err, refusal) {
 			return err
 		}

@@ -87,7 +87,8 @@ func (t *Term) checkIndependentGroup(added *group) {
 	acceptedRows := rows[:0]
 	for index, candidate := range added.operations {
 		candidate.applyHistory(&histories[index], current)
-		if candidate.mayExecute() && t.checkToken(&added.attempt, candidate.Row, &histories[index]) == nil {
+		isSignable := candidate.mayExecute() && t.checkFieldsByLatestBlock(candidate) == nil
+		if isSignable && t.checkToken(&added.attempt, candidate.Row, &histories[index]) == nil {
 			acceptedRows = append(acceptedRows, candidate.Row)
 		} else {
 			candidate.isKnown = candidate.holder != nil

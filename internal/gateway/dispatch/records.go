@@ -12,10 +12,14 @@ const maxRefusalSize = 256
 
 // getMaxSize bounds what is signed for the operation. Only the dispatcher calls it.
 func (o *operation) getMaxSize() int {
-	if o.group.mayRecordRefusal(o) {
-		return max(len(o.data), maxRefusalSize)
+	size := len(o.data)
+	if o.expiresAt != 0 {
+		size += payment.ExpiryOverhead
 	}
-	return len(o.data)
+	if o.group.mayRecordRefusal(o) {
+		return max(size, maxRefusalSize)
+	}
+	return size
 }
 
 // encodeRefusal replaces a future date, which the ledger would refuse, by the current business day.

@@ -58,6 +58,9 @@ type Row struct {
 	kind     payment.Kind
 	// isLiquidity marks a funding or a defunding.
 	isLiquidity bool
+	// isCompact marks a transfer with a field that needs payment.CompactVersion.
+	isCompact bool
+	expiresAt payment.Deadline
 	// refusal, unless it is ReasonNone, was decided before the submission.
 	refusal payment.Reason
 	// returnDigest is payment.Return.GetDigest of a return, and otherwise empty.
@@ -78,6 +81,8 @@ func NewRow(data []byte) Row {
 		return row
 	}
 	row.subjects = []payment.Subject{{Kind: payment.SubjectPaymentID, Text: string(decoded.ID)}}
+	row.isCompact = decoded.Version >= payment.CompactVersion
+	row.expiresAt = decoded.ExpiresAt
 	if len(decoded.UETR) > 0 {
 		row.subjects = append(row.subjects, payment.Subject{Kind: payment.SubjectUETR, Text: string(decoded.UETR)})
 	}

@@ -64,6 +64,8 @@ type Term struct {
 	generation atomic.Uint64
 	// latestSequence is the latest block that has executed a request of the term. It is raised before a commit.
 	latestSequence atomic.Uint64
+	// latestBlockTime is nil before the first reply.
+	latestBlockTime atomic.Pointer[blockTimeSample]
 	// calendar is replaced before the outbox drops a partition.
 	calendar atomic.Pointer[calendar]
 	// replyWait and outboxWait time the completer's waits for the cluster and for the disk.

@@ -814,6 +814,7 @@ components:
         - future_date
         - expired_date
         - cancelled
+        - expired
     CreditorMember:
       description: The owner of the creditor of a settled payment, or of the debtor of a defunding.
       type: integer
@@ -877,6 +878,13 @@ components:
         instruction_id: {$ref: "#/components/schemas/SecondaryID"}
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
+        expires_at: {$ref: "#/components/schemas/Deadline"}
+    Deadline:
+      type: string
+      format: date-time
+      description: |
+        The latest block time at which a payment may settle, to the millisecond. After it, the outcome is rejected with the
+        reason expired. It needs protocol version 5. Responses show it in UTC.
     BusinessDay:
       type: string
       format: date
@@ -934,6 +942,7 @@ components:
         instruction_id: {$ref: "#/components/schemas/SecondaryID"}
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
+        expires_at: {$ref: "#/components/schemas/Deadline"}
         status: {type: string, enum: [settled, rejected, unknown]}
         reason: {$ref: "#/components/schemas/Reason"}
         creditor_member: {$ref: "#/components/schemas/CreditorMember"}

@@ -126,7 +126,7 @@ func (p *Payment) ParseReturn(currency payment.Currency) (*payment.Return, error
 	switch {
 	case err != nil:
 		return nil, err
-	case cmp.Or(p.Creditor, p.UETR, p.EndToEndID, p.InstructionID, p.TransactionID) != "" || p.ExpectedCreditorMember != nil:
+	case cmp.Or(p.Creditor, p.UETR, p.EndToEndID, p.InstructionID, p.TransactionID, transfer.FindCompactField()) != "" || p.ExpectedCreditorMember != nil:
 		return nil, errors.New("purpose is return, which takes only id, original, amount, currency, debtor, reference, return_reason and date")
 	}
 	selector, err := cmp.Or(p.Original, &Original{}).parseSelector(currency)

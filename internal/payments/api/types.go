@@ -44,6 +44,8 @@ type Payment struct {
 	EndToEndID    string `json:"end_to_end_id,omitempty"`
 	InstructionID string `json:"instruction_id,omitempty"`
 	TransactionID string `json:"transaction_id,omitempty"`
+	// ExpiresAt is the deadline in RFC 3339.
+	ExpiresAt string `json:"expires_at,omitempty"`
 	// ExpectedCreditorMember must own the creditor account, or the payment is rejected.
 	ExpectedCreditorMember *protocol.MemberID `json:"expected_creditor_member,omitzero"`
 	// Purpose is a name from payment.Purpose. An answer omits it for a payment.
@@ -58,7 +60,7 @@ func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
 	described := Payment{
 		ID: transfer.ID, Debtor: transfer.Debtor, Creditor: transfer.Creditor,
 		Amount: currency.FormatAmount(transfer.Amount), Currency: currency.Code, Reference: transfer.Reference,
-		Date: transfer.Date.String(), UETR: transfer.UETR,
+		Date: transfer.Date.String(), UETR: transfer.UETR, ExpiresAt: transfer.ExpiresAt.String(),
 		EndToEndID: transfer.EndToEndID, InstructionID: transfer.InstructionID, TransactionID: transfer.TransactionID,
 	}
 	if transfer.HasCreditorMember {
@@ -100,6 +102,10 @@ func (p *Payment) parseTransfer(currency payment.Currency) (payment.Transfer, er
 	}
 	if p.ExpectedCreditorMember != nil {
 		transfer.CreditorMember, transfer.HasCreditorMember = int(*p.ExpectedCreditorMember), true
+	}
+	transfer.ExpiresAt, err = payment.ParseDeadline(p.ExpiresAt)
+	if err != nil {
+		return payment.Transfer{}, err
 	}
 	transfer.Purpose, err = payment.ParsePurpose(p.Purpose)
 	return transfer, err

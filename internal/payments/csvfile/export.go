@@ -54,6 +54,10 @@ func ComputeExportChecksum(clusterID protocol.Hash, member int, position api.Pos
 	} {
 		content = protocol.AppendItem(content, []byte(text))
 	}
+	// A row without the fields of protocol version 5 keeps the checksum of release v0.4.0.
+	if transfer.ExpiresAt != 0 {
+		content = binary.AppendVarint(content, int64(transfer.ExpiresAt))
+	}
 	return checksumPrefix + strconv.FormatUint(xxhash.Sum64(content), 16)
 }
 

@@ -24,6 +24,7 @@ const (
 	transactionIDColumn
 	creditorMemberColumn
 	purposeColumn
+	deadlineColumn
 	_ // currencyColumn
 	paymentColumnCount
 )
@@ -41,6 +42,7 @@ var paymentColumns = []column{
 	transactionIDColumn:  {name: "transaction_id", kind: kindIdentifier, aliases: []string{"txid"}, isOptional: true},
 	creditorMemberColumn: {name: "expected_creditor_member", kind: kindIdentifier, aliases: []string{"creditormember"}, isOptional: true},
 	purposeColumn:        {name: "purpose", isOptional: true},
+	deadlineColumn:       {name: "expires_at", kind: kindIdentifier, isOptional: true},
 	currencyColumn,
 }
 
@@ -104,6 +106,10 @@ func (r row) parseTransfer(options paymentfile.Options, dates *paymentfile.DateP
 		ID: r.values[idColumn], Debtor: r.values[debtorColumn], Creditor: r.values[creditorColumn], Reference: r.values[referenceColumn],
 		UETR: r.values[uetrColumn], EndToEndID: r.values[endToEndIDColumn],
 		InstructionID: r.values[instructionIDColumn], TransactionID: r.values[transactionIDColumn],
+	}
+	transfer.ExpiresAt, err = payment.ParseDeadline(r.values[deadlineColumn])
+	if err != nil {
+		return transfer, err
 	}
 	transfer.Purpose, err = payment.ParsePurpose(strings.ToLower(r.values[purposeColumn]))
 	if err = cmp.Or(err, paymentfile.SetCreditorMember(&transfer, r.values[creditorMemberColumn])); err == nil && transfer.Purpose != payment.PurposeReturn {

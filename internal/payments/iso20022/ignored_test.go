@@ -24,7 +24,7 @@ func TestXMLThatSaysMoreThanIsReadIsRefused(t *testing.T) {
 		addToTransaction("<CdtrAgtAcct><Id><IBAN>x</IBAN></Id></CdtrAgtAcct>"):                                                                          "line 7: CdtTrfTxInf/CdtrAgtAcct is not supported",
 		addToTransaction("<CdtrAcct><Id><IBAN>x</IBAN></Id></CdtrAcct>"):                                                                                "line 7: CdtrAcct has two IDs",
 		editMessage("</CdtrAcct>", "<Ccy>USD</Ccy></CdtrAcct>"):                                                                                         `line 6: CdtTrfTxInf/CdtrAcct/Ccy is "USD"`,
-		addToGroup("<XpryDtTm>2020-01-01T00:00:00Z</XpryDtTm>"):                                                                                         "line 1: GrpHdr/XpryDtTm is not supported",
+		addToGroup("<XpryDtTm>2020-01-01T00:00:00</XpryDtTm>"):                                                                                          "line 1: XpryDtTm is not a time in RFC 3339",
 		addToGroup("<SttlmInf><SttlmMtd>COVE</SttlmMtd></SttlmInf>"):                                                                                    "line 1: GrpHdr/SttlmInf/SttlmMtd is COVE",
 		addToGroup(formatAgent("InstgAgt", "3")):                                                                                                        "line 1: InstgAgt is member 3, but member 0 submits",
 		addToGroup(formatAgent("InstdAgt", "3")):                                                                                                        "line 1: InstdAgt is member 3, but the CdtrAgt",
@@ -57,4 +57,11 @@ func TestCallerListsWhatIsIgnored(t *testing.T) {
 	actual, err := collectPayments(addToTransaction("<SplmtryData><Envlp><Id>1</Id></Envlp></SplmtryData>"), options)
 	require.NoError(t, err)
 	require.Equal(t, actual[0], readOnlyPayment(t, editMessage()))
+}
+
+func TestExpiryOfTheGroupIsTheDeadline(t *testing.T) {
+	const expiry = "<XpryDtTm>2027-01-08T13:00:07.5+01:00</XpryDtTm>"
+	require.Equal(t, readOnlyPayment(t, addToGroup(expiry)).ExpiresAt.String(), "2027-01-08T12:00:07.5Z")
+	_, err := collectPayments(editMessage("</CdtTrfTxInf>", "</CdtTrfTxInf><GrpHdr>"+expiry+"</GrpHdr>"), euroOptions)
+	require.ErrorContains(t, err, "GrpHdr/XpryDtTm comes after a transaction")
 }

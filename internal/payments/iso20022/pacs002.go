@@ -65,6 +65,7 @@ var reasonCodes = map[payment.Reason]string{
 	payment.ReasonAccountClosed:          "AC04",
 	payment.ReasonReturnExceedsOriginal:  "AM09",
 	payment.ReasonCancelled:              "DS02",
+	payment.ReasonExpired:                "AB06",
 	payment.ReasonMalformed:              "FF01",
 	payment.ReasonFutureDate:             "DT01",
 	payment.ReasonAmbiguousAccount:       "AC01",

@@ -34,6 +34,7 @@ const (
 	controlSumField
 	totalAmountField
 	groupDateField
+	deadlineField
 	instructionIDField
 	endToEndIDField
 	transactionIDField
@@ -104,6 +105,7 @@ var transferLayout = messageLayout{name: "pacs.008", element: "FIToFICstmrCdtTrf
 	unstructuredField:      {"CdtTrfTxInf", "RmtInf", "Ustrd"},
 	creditorReferenceField: {"CdtTrfTxInf", "RmtInf", "Strd", "CdtrRefInf", "Ref"},
 	groupDateField:         {"GrpHdr", "IntrBkSttlmDt"},
+	deadlineField:          {"GrpHdr", "XpryDtTm"},
 	dateField:              {"CdtTrfTxInf", "IntrBkSttlmDt"},
 	clearingSystemField:    {"CdtTrfTxInf", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
 	creditorMemberField:    {"CdtTrfTxInf", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
@@ -212,8 +214,8 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	switch {
 	case len(value) > maxFieldSize:
 		return paymentfile.NewError(line, strings.Join(relativePath[1:], "/"), "has more than %d bytes", maxFieldSize)
-	case index == groupDateField && r.transactionCount > 0:
-		return paymentfile.NewError(line, "GrpHdr/IntrBkSttlmDt", "comes after a transaction that it applies to")
+	case (index == groupDateField || index == deadlineField) && r.transactionCount > 0:
+		return paymentfile.NewError(line, strings.Join(relativePath, "/"), "comes after a transaction that it applies to")
 	case field.line == 0:
 		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line, markup: r.documents.getElementMarkup()}
 	case index == returnReasonField || index == otherReasonField: // A return keeps its first reason.
@@ -270,12 +272,12 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 		UETR: r.getSecondaryID(uetrField), EndToEndID: r.getSecondaryID(endToEndIDField),
 		InstructionID: r.getSecondaryID(instructionIDField), TransactionID: r.getSecondaryID(transactionIDField),
 	}
-	err := cmp.Or(transfer.Validate(), r.readCreditorMember(&transfer))
+	err := cmp.Or(transfer.Validate(), r.readCreditorMember(&transfer), r.readDeadline(&transfer))
 	if fieldError, ok := errors.AsType[*payment.FieldError](err); ok {
 		return paymentfile.Payment{}, locateFieldError(fieldError, map[string]xmlField{
 			"id": id, "debtor": debtor, "creditor": creditor, "reference": reference, "uetr": r.fields[uetrField],
 			"end_to_end_id": r.fields[endToEndIDField], "instruction_id": r.fields[instructionIDField],
-			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField],
+			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField], "expires_at": r.fields[deadlineField],
 		})
 	}
 	if err := r.checkReferenceLength(reference); err != nil {
@@ -300,6 +302,11 @@ func (r *pacsReader) readCreditorMember(transfer *payment.Transfer) error {
 		return nil
 	}
 	return paymentfile.SetCreditorMember(transfer, r.fields[creditorMemberField].text)
+}
+
+func (r *pacsReader) readDeadline(transfer *payment.Transfer) (err error) {
+	transfer.ExpiresAt, err = payment.ParseDeadline(r.fields[deadlineField].text)
+	return err
 }
 
 func locateFieldError(cause *payment.FieldError, fields map[string]xmlField) error {

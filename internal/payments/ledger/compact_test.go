@@ -24,6 +24,7 @@ func TestCompactTransferNeedsVersion5(t *testing.T) {
 	s, compact := h.openSession(0, 1).claimFence(), decodeInstruction(plainPayment).AppendCompact(nil)
 	s.requireReason(compact, payment.ReasonMalformed)
 	s.requireReason(decodeInstruction(h.encodeFunding("f", "", 0)).AppendCompact(nil), payment.ReasonMalformed)
+	s.requireReason(payment.AppendExpiry(nil, encodePayment(payment.Transfer{ExpiresAt: 1})), payment.ReasonMalformed)
 	h.beginVersion5()
 	s.requireReason(compact, payment.ReasonNone)
 	s.requireReason(plainPayment, payment.ReasonNone)
@@ -51,6 +52,9 @@ func TestPaymentExpiresInABlockAfterItsDeadline(t *testing.T) {
 	s.requireReason(encodePayment(payment.Transfer{ExpiresAt: deadline, Creditor: "unknown"}), payment.ReasonExpired)
 	s.requireReason(encodePayment(payment.Transfer{ExpiresAt: deadline, Date: firstDay + 1}), payment.ReasonFutureDate)
 	s.requireReason(encodeCancellation(encoded, 5), payment.ReasonCancelled)
+	expiry := payment.AppendExpiry(nil, encodePayment(payment.Transfer{ExpiresAt: deadline + 1000}))
+	require.Equal(t, new(s.requireReason(expiry, payment.ReasonExpired)).IsRecorded(), true)
+	s.requireReason(payment.AppendExpiry(nil, plainPayment), payment.ReasonMalformed)
 	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-10)
 }
 

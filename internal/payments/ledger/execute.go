@@ -37,7 +37,7 @@ func (ledger *Ledger) executeInstruction(request *application.Request, index int
 	case instruction.Purpose.IsLiquidity():
 		ledger.executeLiquidity(request, index, instruction, &debtor, &creditor, &result)
 	case instruction.IsCancellation:
-		result.Reason = payment.ReasonCancelled
+		result.Reason = instruction.GetCancellationReason()
 	default:
 		var transfer resolvedTransfer
 		ledger.resolveWithBankCodes(request.Member, instruction, &debtor, &creditor, &transfer)

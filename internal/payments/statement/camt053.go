@@ -123,6 +123,9 @@ func (e *camtEncoder) writeDetails(b *booking, position string) {
 		e.writeText(formatOriginalPosition(&b.Original)+" "+b.Original.ID, "AddtlInf")
 		e.writeMarkup("</RtrInf>")
 	}
+	if b.ExpiresAt != 0 {
+		information = append(information, "XpryDtTm "+b.ExpiresAt.String())
+	}
 	e.writeText(strings.Join(information, "; "), "AddtlTxInf")
 	e.writeNonXMLFields(b)
 	e.writeMarkup("</TxDtls></NtryDtls>")

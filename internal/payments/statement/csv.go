@@ -15,6 +15,7 @@ import (
 var csvColumns = []string{
 	"entry", "date", "currency", "balance", "amount", "purpose", "id", "sequence", "index", "time",
 	"debtor", "creditor", "debtor_member", "creditor_member", "reference", "uetr", "end_to_end_id", "original_id", "original_position",
+	"expires_at",
 }
 
 type csvEncoder struct {
@@ -55,7 +56,7 @@ func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
 	}
 	return e.rows.WriteRow(side, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balanceAfter), e.Currency.FormatAmount(b.Amount),
 		b.kind, b.ID, sequence, index, paymentfile.FormatTime(b.time), b.Debtor, b.Creditor, paymentfile.FormatMember(b.debtorMember), paymentfile.FormatMember(b.creditorMember),
-		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition)
+		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition, b.ExpiresAt.String())
 }
 
 func (e *csvEncoder) writeCursor(cursor string) error { return e.writeShortRow("cursor", cursor) }

@@ -81,6 +81,8 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 			return refusal
 		}
 		result = l.applyAndRecordLiquidity(call)
+	case l.instruction.IsExpiry:
+		result.Reason = payment.ReasonExpired
 	case l.instruction.IsCancellation:
 		result.Reason = payment.ReasonCancelled
 	case l.instruction.ExpiresAt != 0 && call.time.ToTime().After(time.UnixMilli(int64(l.instruction.ExpiresAt))):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -47,7 +48,8 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 			t.Fatal(err)
 		}
 		appendRequest(protocol.RequestExecute, number, instruction)
-		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,,0,0,,payment,,,,,,,\n", number+1, number, debtor, creditor))
+		emptyColumns := strings.Repeat(",", len(paymentColumns)-slices.Index(paymentColumns, "date"))
+		rows = append(rows, fmt.Sprintf("%d,0,0,p%d,%s,%s,0.01,settled,,,0,0,,payment%s\n", number+1, number, debtor, creditor, emptyColumns))
 	}
 	handler := queryserver.NewHandler(queryserver.HandlerConfig{
 		Identity:        identity,
