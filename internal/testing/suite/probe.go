@@ -21,6 +21,10 @@ import (
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
+// gatewayWindowSize keeps about 7,000 payments of each session in flight in a closed loop, which 31 sessions need for
+// 700,000 a second at a latency of 300 ms.
+const gatewayWindowSize = 1 << 20
+
 // ProbeLoad is a constant load.
 type ProbeLoad struct {
 	// Rate is 0 for a closed loop.
@@ -184,6 +188,9 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	options.ShedsLoad = p.ShedsLoad
 	options.IdleMembers = p.IdleMembers
 	options.IDSeed = p.IDSeed
+	if p.UsesGateways {
+		options.Session.WindowSize = gatewayWindowSize
+	}
 	if p.IsUniform {
 		options.Skew = 0
 	}

@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/payment"
 )
 
@@ -21,13 +19,13 @@ func appendRequestBody(body []byte, transfers []payment.Transfer, currency payme
 		if index > 0 {
 			body = append(body, ',')
 		}
-		body = appendMember(body, `{"id":`, transfer.ID)
+		body = appendPlainMember(body, `{"id":`, transfer.ID)
 		body = appendMember(body, `,"debtor":`, transfer.Debtor)
 		body = appendMember(body, `,"creditor":`, transfer.Creditor)
-		body = appendMember(body, `,"amount":`, currency.FormatAmount(transfer.Amount))
-		body = appendMember(body, `,"currency":`, currency.Code)
-		body = appendMember(body, `,"reference":`, transfer.Reference)
-		body = appendMember(body, `,"date":`, dateText)
+		body = appendPlainMember(body, `,"amount":`, currency.FormatAmount(transfer.Amount))
+		body = appendPlainMember(body, `,"currency":`, currency.Code)
+		body = appendPlainMember(body, `,"reference":`, transfer.Reference)
+		body = appendPlainMember(body, `,"date":`, dateText)
 		body = append(body, '}')
 	}
 	if isBatch {
@@ -41,23 +39,10 @@ func appendMember(body []byte, prefix, value string) []byte {
 	return body
 }
 
-// checkedOutcome holds the fields of an api.Outcome that the generator checks. Its Position is zero if it has none.
-type checkedOutcome struct {
-	ID string `json:"id"`
-	api.Result
-	api.Position
-	Repeated bool `json:"repeated"`
-}
-
-// decodeOutcomes decodes the response to appendRequestBody for paymentCount payments, into the memory of outcomes.
-func decodeOutcomes(outcomes []checkedOutcome, body []byte, paymentCount int) ([]checkedOutcome, error) {
-	if paymentCount == 1 {
-		outcomes = append(outcomes[:0], checkedOutcome{})
-		return outcomes, json.Unmarshal(body, &outcomes[0])
-	}
-	batch := struct {
-		Outcomes []checkedOutcome `json:"outcomes"`
-	}{outcomes[:0]}
-	err := json.Unmarshal(body, &batch)
-	return batch.Outcomes, err
+// appendPlainMember is appendMember for a value that needs no escape, as all generated text does not.
+func appendPlainMember(body []byte, prefix, value string) []byte {
+	body = append(body, prefix...)
+	body = append(body, '"')
+	body = append(body, value...)
+	return append(body, '"')
 }

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// resultCapacity exceeds the size of an encoded result.
+	resultCapacity = 4
 	// maxGatewayCalls bounds the unfinished calls to one gateway.
 	maxGatewayCalls = 20_000
 	// A gateway gets its member's share of sharedConnections, within the other two bounds. Further calls wait.
@@ -152,7 +154,7 @@ func (s *gatewaySender) runWorker() {
 		err := api.Retry(s.ctx, func() error {
 			responseBody, err := connection.postRequest(s.ctx)
 			if err == nil {
-				outcomes, err = decodeOutcomes(outcomes, responseBody, len(call.transfers))
+				outcomes, err = decodeOutcomes(outcomes, responseBody, call.transfers)
 			}
 			return err
 		})
@@ -169,6 +171,7 @@ func (s *gatewaySender) finishCall(call gatewayCall, outcomes []checkedOutcome, 
 		return
 	}
 	results := make([][]byte, len(outcomes))
+	encoded := make([]byte, 0, resultCapacity*len(outcomes))
 	repeatedCount := 0
 	var previous api.Position
 	for index := range outcomes {
@@ -176,15 +179,16 @@ func (s *gatewaySender) finishCall(call gatewayCall, outcomes []checkedOutcome, 
 		if call.isUnordered {
 			previous = api.Position{}
 		}
-		hasStatusOfReason := outcome.Status == outcome.GetReason().Status()
-		if hasStatusOfReason && previous.Precedes(outcome.Position) && outcome.ID == call.transfers[index].ID {
-			results[index] = outcome.EncodeResult()
-			previous = outcome.Position
+		if outcome.isConsistent && previous.Precedes(outcome.position) {
+			start := len(encoded)
+			encoded = payment.AppendResult(encoded, outcome.result)
+			results[index] = encoded[start:]
+			previous = outcome.position
 		}
-		if outcome.Repeated {
+		if outcome.isRepeated {
 			repeatedCount++
 		}
-		if day := uint32(outcome.BusinessDay); day > s.businessDay.Load() {
+		if day := uint32(outcome.businessDay); day > s.businessDay.Load() {
 			s.businessDay.Store(day)
 		}
 	}

@@ -119,11 +119,7 @@ func readStreamOutcomes(stream *api.PaymentStream, outcomes []checkedOutcome, tr
 		if err != nil {
 			return nil, err
 		}
-		checked := checkedOutcome{ID: outcome.ID, Result: outcome.Result, Repeated: outcome.Repeated}
-		if outcome.Position != nil {
-			checked.Position = *outcome.Position
-		}
-		outcomes = append(outcomes, checked)
+		outcomes = append(outcomes, newCheckedOutcome(&outcome))
 	}
 	return outcomes, nil
 }

@@ -48,6 +48,9 @@ func newZipf(count int, skew float64) zipf {
 }
 
 func (z *zipf) drawRank(random *rand.Rand) int {
+	if z.exponent == 1 {
+		return random.IntN(z.count)
+	}
 	value := math.Exp(math.Log(z.offset+z.scaling*random.Float64()) / z.exponent)
 	return max(0, min(int(value-0.5), z.count-1))
 }
