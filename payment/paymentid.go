@@ -33,7 +33,7 @@ func ValidateNewPaymentID(paymentID string) error {
 // The result is a key for finding a saved payment. Never send it in place of paymentID: a v0.4.0 gateway
 // would pay both.
 func CleanPaymentID(paymentID string) string {
-	if isCleanASCII(paymentID) {
+	if IsCleanASCII(paymentID) {
 		return paymentID
 	}
 	cleaned := strings.Trim(strings.Map(replaceInvisibleCharacter, paymentID), " ")
@@ -48,7 +48,7 @@ func CleanPaymentID(paymentID string) string {
 
 // findSpellingProblem names a part of paymentID that CleanPaymentID changes, or returns an empty string.
 func findSpellingProblem(paymentID string) string {
-	if isCleanASCII(paymentID) {
+	if IsCleanASCII(paymentID) {
 		return ""
 	}
 	for _, character := range paymentID {
@@ -67,8 +67,9 @@ func findSpellingProblem(paymentID string) string {
 	return ""
 }
 
-// isCleanASCII is the fast path, which nearly every ID takes.
-func isCleanASCII(text string) bool {
+// IsCleanASCII reports whether text is ASCII and its own CleanPaymentID, as nearly every ID is. It needs no Unicode table,
+// so the ledger may apply it.
+func IsCleanASCII(text string) bool {
 	return isPrintableASCII([]byte(text)) && !hasSurroundingSpaces(text) && !isTextFormula(text)
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -44,9 +43,7 @@ func TestFundingThatCrossesTheActivationDoesNotExecuteAgainUnderTheCleanID(t *te
 	c.decideProposal("motion settlement-agent 1", 1, 2, 3)
 	requireContains(t, c.runCommand(1, "liquidity fund "+account+" 1.00 --id rtgs-17"), `"settled"`)
 	output := c.runCommand(1, "accounts show "+account)
-	knownbug.ExpectFailure(t, "W1751", func(t testing.TB) {
-		if !strings.Contains(output, `"10000001.00"`) {
-			t.Errorf("the account is %s, expected the balance 10000001.00", output)
-		}
-	})
+	if !strings.Contains(output, `"10000001.00"`) {
+		t.Errorf("the account is %s, expected the balance 10000001.00", output)
+	}
 }

@@ -134,6 +134,17 @@ func TestFundingExecutesOnceAcrossALostOutbox(t *testing.T) {
 	require.Equal(t, fmt.Sprint(len(credits), credits[0].Purpose), "1funding")
 }
 
+func TestFundingWithAnIDBeyondASCIIExecutesOnce(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.nameAgent("0")
+	agent := cluster.startGateway(0)
+	funding := api.Payment{ID: "überweisung", Purpose: "funding", Creditor: getAccountID(1), Amount: "1"}
+	for _, expected := range []string{"settled", "repeated"} {
+		require.Equal(t, classifyOutcome(new(callEndpoint[api.Outcome](agent, http.MethodPost, api.LiquidityPath, funding, http.StatusOK))), expected)
+	}
+	cluster.requireTotalPaid(100)
+}
+
 func TestOwnerBlocksUnblocksAndClosesAnAccount(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	gateway, owner, path := cluster.startGateway(0), cluster.openPaymentClient(), api.GetAccountStatusPath(getAccountID(0))

@@ -44,7 +44,7 @@ A transfer executes if the agent's paying gateway signs it and the ledger admits
 | ID | Gap in the argument | State |
 |---|---|---|
 | W1750 | A standby of v0.4.0 forwards the clean spelling to an upgraded gateway, which signed it without the comparison | Fixed: remote calls use `SubmitLiquidity` too. Test: `TestReleasedStandbyDoesNotFundAgainUnderTheCleanID` |
-| W1751 | The set can grow under version 5. A request belongs to no epoch, so one that a gateway of v0.4.0 signed before the activation can execute after it, where the listing ends. With 32 senders across an activation, 1, 3, 21 and 17 fundings executed twice in four runs | Open. It needs a rule of version 5, or a listing without an end. Expected failure: `TestFundingThatCrossesTheActivationDoesNotExecuteAgainUnderTheCleanID` |
+| W1751 | The set can grow under version 5. A request belongs to no epoch, so one that a gateway of v0.4.0 signed before the activation can execute after it, where the listing ends. With 32 senders across an activation, 1, 3, 21 and 17 fundings executed twice in four runs | Fixed by a rule of version 5: a new funding or defunding in the layout of version 2 is malformed unless its ID is clean ASCII. An upgraded gateway sends any other valid ID in the compact layout. Applying the whole ID rule in the ledger was rejected, since replicas of different builds could disagree on NFC. Test: `TestFundingThatCrossesTheActivationDoesNotExecuteAgainUnderTheCleanID` |
 | | The manual's rule for `gateway.unclean_liquidity_ids` omitted text formulas such as `="rtgs-17"`, whose clean spelling would then execute again | Fixed in the manual |
 
 Tests: `TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID`, `TestFundingIsRefusedIfEarlierIDsAreUnreadable`, and the expected failure `TestReleasedGatewayDoesNotFundAgainUnderTheCleanID`.

@@ -69,3 +69,15 @@ func TestEnvelopeMustBeForAKeyOfTheCreditorsOwner(t *testing.T) {
 	s.requireReason(encodeWithEnvelope(payment.Transfer{}, 3), payment.ReasonNone)
 	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-10)
 }
+
+func TestNewFundingOfTheOldLayoutNeedsACleanASCIIIDFromVersion5(t *testing.T) {
+	h := newHarness(t, Rules{}).beginVersion2().beginVersion4()
+	h.applyMotion("settlement-agent 0")
+	agent, saved, accented := h.openSession(0, 1).claimFence(), h.encodeFunding("saved ", "", 0), h.encodeFunding("é", "", 0)
+	agent.requireReason(saved, payment.ReasonNone)
+	h.beginVersion5()
+	agent.requireReason(h.encodeFunding("new ", "", 0), payment.ReasonMalformed)
+	agent.requireReason(accented, payment.ReasonMalformed)
+	agent.requireReason(decodeInstruction(accented).AppendCompact(nil), payment.ReasonNone)
+	h.openSession(2, 1).claimFence().requireReason(saved, payment.ReasonDuplicateID)
+}

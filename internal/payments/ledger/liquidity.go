@@ -20,6 +20,11 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 			return
 		}
 	}
+	// Such a gateway knows only the layout of version 2, and its request may execute after the activation.
+	if s.version >= versionCleanLiquidity && transfer.Version < payment.CompactVersion && !payment.IsCleanASCII(string(transfer.ID)) {
+		*result = payment.Result{Reason: payment.ReasonMalformed}
+		return
+	}
 	switch result.CreditorMember, result.Reason = ledger.moveLiquidity(request.Member, transfer, debtor, creditor); {
 	case result.Reason == payment.ReasonNone:
 		record.Owner = uint16(result.CreditorMember)

@@ -44,6 +44,8 @@ const (
 	versionCancellations = payment.CancellationVersion
 	// versionRecordGroups hashes the records of a whole request as a payment.RecordGroup.
 	versionRecordGroups = payment.GroupVersion
+	// versionCleanLiquidity refuses a new funding or defunding that may have an unclean ID from a gateway of v0.4.0.
+	versionCleanLiquidity = 5
 	// versionAcceptance adds reservations and settlement accounts.
 	versionAcceptance = payment.AcceptanceVersion
 )

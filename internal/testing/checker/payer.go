@@ -80,6 +80,9 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 		if isDuplicate {
 			return refusal
 		}
+		if call.committee.Version >= protocol.Version5 && l.instruction.Version == 2 && !payment.IsCleanASCII(string(l.instruction.ID)) {
+			return payment.Result{Reason: payment.ReasonMalformed}
+		}
 		result = l.applyAndRecordLiquidity(call)
 	case l.instruction.IsExpiry:
 		result.Reason = payment.ReasonExpired
