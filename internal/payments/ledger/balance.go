@@ -13,16 +13,28 @@ const (
 	balanceSize        = 8
 	balancesPerPage    = 1 << 16
 	balancesPerSegment = application.SegmentSize / balanceSize
+	balancesPerLine    = 7
+	linesPerPage       = (balancesPerPage + balancesPerLine - 1) / balancesPerLine
 )
 
-// balancePage holds consecutive balances, little-endian, as in a snapshot chunk.
+// balanceLine is one cache line, so that a write to a balance has one cache miss (journal/execution-cache-misses.md).
+type balanceLine struct {
+	// balances are little-endian, as in a snapshot chunk.
+	balances [balancesPerLine * balanceSize]byte
+	// generations holds the generation of each balance's last write. See changeHistory.
+	generations [balancesPerLine]byte
+	_           byte
+}
+
+// balancePage holds the balances of one snapshot chunk.
 type balancePage struct {
-	data []byte
-	// modified holds the segments that may differ from the baseline.
-	modified segmentSet
-	history  changeHistory
+	lines        []balanceLine
+	balanceCount int
+	history      changeHistory
 	// views is sorted from oldest to newest.
 	views []*balanceView
+	// modified holds the segments that may differ from the baseline.
+	modified segmentSet
 }
 
 // segmentSet is a bitmap of the segments of a page.
@@ -47,53 +59,84 @@ func encodeBalance(data []byte, offset int, balance int64) {
 	binary.LittleEndian.PutUint64(data[offset*balanceSize:], uint64(balance))
 }
 
-func (page *balancePage) addBalance(offset int, amount int64, sequence uint64) {
-	balance := decodeBalance(page.data, offset)
-	if len(page.views) > 0 {
-		page.views[len(page.views)-1].preserveBalance(offset, balance)
+// locateBalance returns the line that holds the balance at offset, and the balance's index in it.
+func (page *balancePage) locateBalance(offset uint16) (line *balanceLine, index int) {
+	return &page.lines[offset/balancesPerLine], int(offset % balancesPerLine)
+}
+
+func (page *balancePage) getBalance(offset uint16) int64 {
+	line, index := page.locateBalance(offset)
+	return decodeBalance(line.balances[:], index)
+}
+
+// getAddress returns the address that addBalance reads for offset, for memory.Prefetch.
+func (page *balancePage) getAddress(offset uint16) uintptr {
+	line, _ := page.locateBalance(offset)
+	return uintptr(unsafe.Pointer(line))
+}
+
+func (page *balancePage) addBalance(offset uint16, amount int64, sequence uint64) {
+	if page.history.remainingCount == 0 {
+		page.history.beginGeneration(page.lines, sequence)
 	}
-	encodeBalance(page.data, offset, balance+amount)
-	segment := uint(offset) / balancesPerSegment
+	line, index := page.locateBalance(offset)
+	balance := decodeBalance(line.balances[:], index)
+	encodeBalance(line.balances[:], index, balance+amount)
+	preserveCount := page.history.recordWrite(&line.generations[index], sequence)
+	if len(page.views) > 0 {
+		page.views[len(page.views)-1].undoLog.addEntries(offset, balance, preserveCount)
+	}
+	segment := offset / balancesPerSegment
 	page.modified[segment/64] |= 1 << (segment % 64)
-	page.history.recordWrite(offset, sequence)
 }
 
 func (page *balancePage) appendBalance(balance int64, sequence uint64) {
-	page.data, page.history.generations = binary.LittleEndian.AppendUint64(page.data, 0), append(page.history.generations, 0)
-	page.addBalance(len(page.data)/balanceSize-1, balance, sequence)
+	if page.balanceCount%balancesPerLine == 0 {
+		page.lines = append(page.lines, balanceLine{})
+	}
+	page.balanceCount++
+	page.addBalance(uint16(page.balanceCount-1), balance, sequence)
 }
 
-// appendAddresses appends the addresses that addBalance reads for offset.
-func (page *balancePage) appendAddresses(addresses []uintptr, offset int) []uintptr {
-	addresses = append(addresses, uintptr(unsafe.Pointer(&page.data[offset*balanceSize])), uintptr(unsafe.Pointer(&page.history.generations[offset])))
-	if count := len(page.views); count > 0 && offset/64 < len(page.views[count-1].preserved) {
-		addresses = append(addresses, uintptr(unsafe.Pointer(&page.views[count-1].preserved[offset/64])))
+// loadChunk sets every line of a page without a history from chunk, which has balanceCount balances.
+func (page *balancePage) loadChunk(chunk []byte) {
+	for index := range page.lines {
+		line := &page.lines[index]
+		*line = balanceLine{}
+		chunk = chunk[copy(line.balances[:], chunk):]
 	}
-	return addresses
+}
+
+// copyBalances fills output with the balances from offset on, in the layout of a chunk.
+func (page *balancePage) copyBalances(output []byte, offset int) {
+	const lineSize = len(balanceLine{}.balances)
+	lines := page.lines[offset/balancesPerLine:]
+	output = output[copy(output, lines[0].balances[offset%balancesPerLine*balanceSize:]):]
+	for lines = lines[1:]; len(output) >= lineSize; lines = lines[1:] {
+		*(*[lineSize]byte)(output) = lines[0].balances
+		output = output[lineSize:]
+	}
+	if len(output) > 0 {
+		copy(output, lines[0].balances[:])
+	}
 }
 
 // balanceView is a page as it was at one instant: the live page, with the undo logs of this and all later
 // views applied. A write therefore costs the same however many views are open. Copying pages on write
 // instead would copy every page during the first block after a capture (journal/ledger.md).
 type balanceView struct {
+	// undoLog holds the balances that were overwritten before the next view was opened.
+	undoLog      undoLog
 	page         *balancePage
 	balanceCount int
 	// modified is page.modified at that instant.
 	modified segmentSet
-	// undoLog holds the balances that were overwritten before the next view was opened. preserved is a bitmap
-	// of their offsets, or nil.
-	undoLog   []undoEntry
-	preserved []uint64
-}
-
-type undoEntry struct {
-	offset  int
-	balance int64
 }
 
 func (page *balancePage) openView() *balanceView {
-	view := &balanceView{page: page, balanceCount: len(page.data) / balanceSize, modified: page.modified}
+	view := &balanceView{page: page, balanceCount: page.balanceCount, modified: page.modified}
 	page.views = append(page.views, view)
+	page.history.markView()
 	return view
 }
 
@@ -101,47 +144,34 @@ func (view *balanceView) close() {
 	views := view.page.views
 	index := slices.Index(views, view)
 	if index > 0 {
-		for _, entry := range view.undoLog {
-			views[index-1].preserveBalance(entry.offset, entry.balance)
-		}
+		views[index-1].undoLog.addMissingEntries(&view.undoLog)
 	}
+	view.undoLog.release()
 	view.page.views = slices.Delete(views, index, index+1)
-}
-
-func (view *balanceView) preserveBalance(offset int, balance int64) {
-	if view.preserved == nil {
-		view.preserved = make([]uint64, view.balanceCount/64+1)
-	}
-	bit := uint64(1) << (offset % 64)
-	if offset < view.balanceCount && view.preserved[offset/64]&bit == 0 {
-		view.preserved[offset/64] |= bit
-		view.undoLog = append(view.undoLog, undoEntry{offset: offset, balance: balance})
-	}
 }
 
 // undoWrites reverts data, a copy of the live page or of some segments, to the view.
 func (view *balanceView) undoWrites(data []byte) {
 	views := view.page.views
 	for _, later := range slices.Backward(views[slices.Index(views, view):]) {
-		for _, entry := range later.undoLog {
-			if entry.offset < view.balanceCount {
-				encodeBalance(data, entry.offset, entry.balance)
-			}
-		}
+		later.undoLog.undoWrites(data[:view.balanceCount*balanceSize])
 	}
 }
 
 func (view *balanceView) appendBalances(buffer []byte) []byte {
 	start := len(buffer)
-	buffer = append(buffer, view.page.data[:view.balanceCount*balanceSize]...)
+	size := view.balanceCount * balanceSize
+	buffer = slices.Grow(buffer, size)[:start+size]
+	view.page.copyBalances(buffer[start:], 0)
 	view.undoWrites(buffer[start:])
 	return buffer
 }
 
 func (view *balanceView) readSegments(buffer []byte, segments []int) {
 	for _, segment := range segments {
-		start := segment * application.SegmentSize
-		copy(buffer[start:start+application.SegmentSize], view.page.data[start:])
+		offset := segment * balancesPerSegment
+		end := min(offset+balancesPerSegment, view.balanceCount)
+		view.page.copyBalances(buffer[offset*balanceSize:end*balanceSize], offset)
 	}
 	view.undoWrites(buffer)
 }

@@ -49,11 +49,11 @@ func TestChangedWordsIncludeEveryChangeAndFewOthers(t *testing.T) {
 	require.NoError(t, l.LoadGenesis())
 	versions := map[uint64][]byte{}
 	for range 100 {
-		versions[l.ledger.table.sequence] = bytes.Clone(l.ledger.table.balances[0].data)
+		versions[l.ledger.table.sequence] = peekChunks(l.ledger)[getBalanceChunkIndex(0)]
 		l.moveBalances(5*paymentsPerBlock, true)
 		l.openAccounts(1)
 	}
-	captured, current := l.ledger.newSnapshot(), l.ledger.table.balances[0].data
+	captured, current := l.ledger.newSnapshot(), peekChunks(l.ledger)[getBalanceChunkIndex(0)]
 	for sequence, version := range versions {
 		words, changedCount := captured.ListChangedWords(getBalanceChunkIndex(0), sequence), 0
 		for offset := range len(current) / balanceSize {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/support/memory"
@@ -13,6 +14,9 @@ import (
 )
 
 var errTotalOverflow = errors.New("the sum of all balances exceeds 9223372036854775807 minor units")
+
+// chunkBuffers is a pool of *[]byte.
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Restore implements application.Application. It reads only the pages that differ
 // from memory, and keeps the index if source only adds accounts.
@@ -22,11 +26,16 @@ func (ledger *Ledger) Restore(source application.Source) error {
 		return fmt.Errorf("ledger header: %w", err)
 	}
 	restored := allocateTable(accountCount, len(ledger.table.records))
-	err = runTasks(len(restored.balances), func(page int) error { return ledger.restorePages(&restored, source, page, len(openedCounts)) })
-	if err != nil {
-		return fmt.Errorf("ledger: %w", err)
+	totals := make([]byte, len(restored.balances)*balanceSize)
+	err = runTasks(len(restored.balances), func(page int) error {
+		total, err := ledger.restorePages(&restored, source, page, len(openedCounts))
+		encodeBalance(totals, page, total)
+		return err
+	})
+	if err == nil {
+		_, err = sumBalances(totals)
 	}
-	if err := validateBalances(restored.balances); err != nil {
+	if err != nil {
 		return fmt.Errorf("ledger: %w", err)
 	}
 
@@ -92,25 +101,26 @@ func allocateTable(accountCount, sharedPageCount int) table {
 	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
 	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
 	allocated.records = slices.AppendSeq(allocated.records, slices.Chunk(records, recordsPerPage*recordSize))
-	generations := slices.Collect(slices.Chunk(memory.AllocateTable[byte](accountCount), balancesPerPage))
-	for data := range slices.Chunk(memory.AllocateTable[byte](accountCount*balanceSize), balancesPerPage*balanceSize) {
-		allocated.balances = append(allocated.balances, &balancePage{data: data, history: changeHistory{generations: generations[len(allocated.balances)]}})
+	lineCount := accountCount/balancesPerPage*linesPerPage + countPages(accountCount%balancesPerPage, balancesPerLine)
+	for lines := range slices.Chunk(memory.AllocateTable[balanceLine](lineCount), linesPerPage) {
+		balanceCount := countPageAccounts(accountCount, balancesPerPage, len(allocated.balances))
+		allocated.balances = append(allocated.balances, &balancePage{lines: lines, balanceCount: balanceCount})
 	}
 	return allocated
 }
 
-// restorePages fills in one balance page of restored and its record pages.
-func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex, memberCount int) error {
+// restorePages fills in one balance page of restored and its record pages, and returns the sum of those balances.
+func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex, memberCount int) (total int64, err error) {
 	first := balancePageIndex * recordPagesPerBalance
 	for page := first; page < min(first+recordPagesPerBalance, len(restored.records)); page++ {
 		if err := ledger.restoreRecordPage(restored, source, page, memberCount); err != nil {
-			return fmt.Errorf("record page %d: %w", page, err)
+			return 0, fmt.Errorf("record page %d: %w", page, err)
 		}
 	}
-	if err := ledger.restoreBalancePage(restored.balances[balancePageIndex], source, balancePageIndex); err != nil {
-		return fmt.Errorf("balance page %d: %w", balancePageIndex, err)
+	if total, err = ledger.restoreBalancePage(restored.balances[balancePageIndex], source, balancePageIndex); err != nil {
+		return 0, fmt.Errorf("balance page %d: %w", balancePageIndex, err)
 	}
-	return nil
+	return total, nil
 }
 
 func (ledger *Ledger) restoreRecordPage(restored *table, source application.Source, page, memberCount int) error {
@@ -138,15 +148,19 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 }
 
 // restoreBalancePage copies even an unchanged page. Sharing it would keep all old pages in memory.
-func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (err error) {
-	clear(restored.history.generations)
-	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, len(restored.data)
-	if source.IsChunkUnchanged(chunkIndex) && page < len(current) && current[page].modified.isEmpty() && len(current[page].data) == size {
-		copy(restored.data, current[page].data)
-		return nil
+func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (total int64, err error) {
+	buffer := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(buffer)
+	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, restored.balanceCount*balanceSize
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	isCurrent := page < len(current) && current[page].modified.isEmpty() && current[page].balanceCount == restored.balanceCount
+	if isCurrent && source.IsChunkUnchanged(chunkIndex) {
+		current[page].copyBalances(*buffer, 0)
+	} else if *buffer, err = readSizedChunk(*buffer, source, chunkIndex, size); err != nil {
+		return 0, err
 	}
-	restored.data, err = readSizedChunk(restored.data, source, chunkIndex, size)
-	return err
+	restored.loadChunk(*buffer)
+	return sumBalances(*buffer)
 }
 
 // readSizedChunk reuses the capacity of buffer.
@@ -156,19 +170,6 @@ func readSizedChunk(buffer []byte, source application.Source, chunkIndex, size i
 		return nil, fmt.Errorf("chunk has %d bytes, expected %d", len(chunk), size)
 	}
 	return chunk, err
-}
-
-func validateBalances(pages []*balancePage) error {
-	totals := make([]byte, len(pages)*balanceSize)
-	err := runTasks(len(pages), func(page int) error {
-		total, err := sumBalances(pages[page].data)
-		encodeBalance(totals, page, total)
-		return err
-	})
-	if err == nil {
-		_, err = sumBalances(totals)
-	}
-	return err
 }
 
 func sumBalances(data []byte) (total int64, err error) {

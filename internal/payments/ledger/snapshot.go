@@ -158,7 +158,7 @@ func (s *snapshot) ListChangedWords(chunkIndex int, sequence uint64) []uint32 {
 	view := s.getView(chunkIndex)
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return view.page.history.listOffsets(sequence, view.balanceCount)
+	return view.page.history.listOffsets(view.page.lines, sequence, view.balanceCount)
 }
 
 func (s *snapshot) Release() {

@@ -75,8 +75,7 @@ func (t *table) prefetchBalances(transfers []resolvedTransfer, addresses []uintp
 	addresses = addresses[:0]
 	for index := range transfers {
 		if transfer := &transfers[index]; transfer.isResolved && transfer.accountReason == payment.ReasonNone {
-			addresses = t.balances[transfer.debtor/balancesPerPage].appendAddresses(addresses, int(transfer.debtor%balancesPerPage))
-			addresses = t.balances[transfer.creditor/balancesPerPage].appendAddresses(addresses, int(transfer.creditor%balancesPerPage))
+			addresses = append(addresses, t.getBalanceAddress(transfer.debtor), t.getBalanceAddress(transfer.creditor))
 		}
 	}
 	memory.Prefetch(addresses)
@@ -96,11 +95,15 @@ func (t *table) resolveAccount(id []byte, l *lookup) (exists bool) {
 }
 
 func (t *table) getBalance(account int) int64 {
-	return decodeBalance(t.balances[uint(account)/balancesPerPage].data, int(uint(account)%balancesPerPage))
+	return t.balances[uint(account)/balancesPerPage].getBalance(uint16(uint(account) % balancesPerPage))
+}
+
+func (t *table) getBalanceAddress(account uint32) uintptr {
+	return t.balances[account/balancesPerPage].getAddress(uint16(account % balancesPerPage))
 }
 
 func (t *table) addBalance(account int, amount int64) {
-	t.balances[uint(account)/balancesPerPage].addBalance(int(uint(account)%balancesPerPage), amount, t.sequence)
+	t.balances[uint(account)/balancesPerPage].addBalance(uint16(uint(account)%balancesPerPage), amount, t.sequence)
 }
 
 func (t *table) transferBalance(debtor, creditor int, amount int64) payment.Reason {

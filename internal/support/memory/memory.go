@@ -22,9 +22,9 @@ func AppendCacheLines(addresses []uintptr, data []byte) []uintptr {
 }
 
 // AllocateTable returns count elements of arbitrary value, for random access. It asks the kernel for huge pages
-// wherever one fits in them, so that few accesses miss the TLB.
-func AllocateTable[T byte | uint32 | uint64](count int) []T {
-	size := count * int(unsafe.Sizeof(T(0)))
+// wherever one fits in them, so that few accesses miss the TLB. T must contain no pointer.
+func AllocateTable[T any](count int) []T {
+	size := count * int(unsafe.Sizeof(*new(T)))
 	if size < hugePageSize {
 		return make([]T, count)
 	}
