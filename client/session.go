@@ -38,7 +38,8 @@ type SessionOptions struct {
 	// Origin is the replica that receives the requests while it works. The default is the member's own.
 	Origin *int
 	// WindowSize bounds the requests that are signed and in flight. The default is DefaultWindowSize for
-	// each 20 ms of the session's lowest latency, at least once and at most four times.
+	// each 20 ms of the session's lowest latency, at least once and at most four times. At a high rate it
+	// grows to what the session saves in 300 ms, up to eight times.
 	WindowSize int
 	// QueueSize bounds all unfinished requests. Those beyond the window wait unsigned.
 	QueueSize int

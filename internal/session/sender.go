@@ -31,10 +31,6 @@ const (
 	smallRequestWeight  = 1600
 	denseIntervalFactor = 4
 	sendsPerLatency     = 4
-	// A window that scales grows by WindowWeight for each windowLatency, up to maxWindowFactor times, as an
-	// origin's lane does with the round trip.
-	windowLatency   = 20 * time.Millisecond
-	maxWindowFactor = 4
 	// submitSize is the size at which a Submit takes no further request.
 	submitSize = 64 << 10
 )
@@ -51,6 +47,7 @@ type sender struct {
 	sentWeight int
 	// weightLimit is the window. An overload refusal halves it and progress restores it.
 	weightLimit int
+	throughput  throughputMeter
 	// overloadCount counts the overload refusals since the window was last whole.
 	overloadCount int
 	// isStopAndWait limits the window to the oldest request until that is confirmed. A timeout may mean
@@ -91,14 +88,6 @@ func (t *sender) delayRetry(now time.Duration, immediateCount int) {
 	t.refusalCount++
 }
 
-// getWindowWeight follows the lowest latency, which measures distance and does not rise with load.
-func (s *Session) getWindowWeight() int {
-	if latency := &s.sender.requestLatency; s.config.ScalesWindow && latency.hasSample {
-		return s.config.WindowWeight * min(max(int(latency.lowest/windowLatency), 1), maxWindowFactor)
-	}
-	return s.config.WindowWeight
-}
-
 // isOldestCallSent reports whether the current origin has been sent the oldest request.
 func (s *Session) isOldestCallSent() bool {
 	return s.signedCount > 0 && s.calls[0].originEpoch == s.sender.originEpoch
@@ -133,6 +122,7 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	s.evaluateHedging(now, call, endsRound)
 	t.progressAt, t.timeoutCount, t.refusalCount, t.isStopAndWait = now, 0, 0, false
 	weight := call.Request.Weight()
+	t.throughput.recordConfirmation(now, weight)
 	if t.weightLimit += weight / 4; wasWindowWhole || t.weightLimit >= s.getWindowWeight() {
 		t.weightLimit, t.overloadCount = s.getWindowWeight(), 0
 	}

@@ -49,7 +49,7 @@ type Config struct {
 	NumberAtTimeZero uint64
 	// WindowWeight bounds the weight of the requests in flight. One request is always allowed.
 	WindowWeight int
-	// ScalesWindow multiplies WindowWeight on a network with long round trips.
+	// ScalesWindow multiplies WindowWeight on a network with long round trips, and at a high rate.
 	ScalesWindow bool
 	// SendInterval is the least time between two sends of new requests, which coalesces them.
 	SendInterval time.Duration

@@ -265,6 +265,7 @@ func TestWindowGrowsWithDistanceUpToALimit(t *testing.T) {
 		m := newModel(t, 4, 1)
 		m.delay = delay
 		c := m.addClient(func(config *Config) { config.WindowWeight, config.ScalesWindow = 50_000, true })
+		c.interval = 20 * millisecond
 		c.offerLoad(time.Second)
 		m.runFor(time.Second)
 		for range 500 {

@@ -94,7 +94,7 @@ func (o *Origin) queueRequest(request *protocol.Request) {
 // AdmitRequests admits a prefix of whole runs of requests, whose signatures the caller has checked, and returns its length.
 func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 	credit := cmp.Or(o.credit, idleCredit*o.timing.GetWindowFactor())
-	quota := min((credit+o.deliveredWeight)*3/2, o.timing.GetLaneWeight())
+	quota := min((credit+o.deliveredWeight)*3/2, o.timing.GetOwnLaneWeight())
 	admittedCount, isCongested := 0, o.isCongested()
 	for run := range protocol.ListRuns(requests) {
 		isHeld, isCommitted := o.lanes.findDuplicates(run)
@@ -104,11 +104,11 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 			admittedCount += len(run)
 			continue
 		}
-		// A member may hold twice the free quota, so flooding members never use all of it. One with
+		// A member may hold a multiple of the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
 		member := o.getMember(run[0])
 		held, total := o.memberWeights[member], o.weight+run.Weight()
-		exceedsQuota := total > o.timing.GetLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > 2*(quota-total)
+		exceedsQuota := total > o.timing.GetOwnLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > o.getQuotaFactor(member)*(quota-total)
 		if isCongested || isHeld || exceedsQuota || o.headroom.isExhausted(member) {
 			o.runtime.Mark("request_refused")
 			return admittedCount, ErrOverloaded
@@ -120,6 +120,15 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 		admittedCount += len(run)
 	}
 	return admittedCount, nil
+}
+
+// getQuotaFactor returns the multiple of the free quota that member may hold. Other members use this lane only while their own fails.
+func (o *Origin) getQuotaFactor(member protocol.MemberID) int {
+	const ownFactor, otherFactor = 6, 2
+	if member == o.identity.Self {
+		return ownFactor
+	}
+	return otherFactor
 }
 
 // getDeliveryTarget includes the status interval for which acknowledgments may wait.
@@ -170,7 +179,7 @@ func (o *Origin) Advance() {
 		nonce := o.runtime.NewNonce()
 		o.last.Incarnation = o.lane.committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
 	}
-	for len(o.queued) > 0 && o.lane.weight < o.timing.GetLaneWeight()*3/2 {
+	for len(o.queued) > 0 && o.lane.weight < o.timing.GetOwnLaneWeight()*3/2 {
 		count, weight := o.measureNextBatch()
 		if count == len(o.queued) && weight < getMinFullWeight(o.identity.Committee) && len(o.unordered) > o.getUnorderedLimit() {
 			return
@@ -193,6 +202,7 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 	switch {
 	case ref.Origin != o.identity.Self:
 	case len(o.unordered) > 0 && o.unordered[0].Digest == ref.Digest:
+		o.timing.RecordOwnCommit(int(ref.Weight))
 		if o.deliveredCount == 0 {
 			o.recordDelivery()
 		}
@@ -257,6 +267,7 @@ func (o *Origin) Tick() {
 	for o.deliveredCount < len(o.unordered) && o.lanes.isAvailable(o.unordered[o.deliveredCount].Item) {
 		o.recordDelivery()
 	}
+	o.timing.SetOwnHeldWeight(o.lane.weight)
 	o.headroom.updateLimit(o.lanes.peers.UpdateLoadShare(o.headroom.isLoadHeavy()))
 	o.lanes.updateCongestion(o.isCongested() || o.timing.GetLinkBacklog() > o.timing.GetTargetLatency())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {

@@ -110,7 +110,7 @@ func (n *Node) sendPeriodicMessages(peer protocol.MemberID) {
 		ResultChain: n.pipeline.Executed().ResultChain, Demand: n.stateSync.GetDemand(), Offer: n.stateSync.GetOffer(peer),
 		Voting: n.IsVoting(), Counter: n.startup.GetSignedCounter(), MaxVersion: n.getAnnouncedVersion(), AwaitedLanes: n.instance.ListAwaitedLanes(),
 		FailedRelays: n.instance.ListFailedRelays(),
-		History:      n.backfill.GetClaim(), WindowFactor: uint8(timing.GetWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
+		History:      n.backfill.GetClaim(), WindowFactor: uint8(timing.GetOwnWindowFactor()), WriteDelay: timing.OwnWriteDelay(), QueueingDelay: timing.QueueingDelay(),
 		ReceiverLossRate: n.peers.GetPeer(peer).Loss,
 		WallClock:        n.getClaimedTime(), SentAt: n.runtime.Now(),
 	}

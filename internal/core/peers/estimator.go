@@ -52,7 +52,10 @@ type Timing struct {
 
 	distance, roundTrip, meanRoundTrip time.Duration
 	ownWriteDelay, writeDelay          time.Duration
-	throughput                         throughput
+	throughput, ownThroughput          throughput
+	ownHeldWeight                      int
+	// loadShare is the last result of Table.UpdateLoadShare.
+	loadShare float64
 	// linkBacklog is the result of GetLinkBacklog. backloggedAt is the last tick at which it exceeded a tick.
 	linkBacklog, backloggedAt time.Duration
 	// fullTicks holds the times of the latest ticks at which the link was full, oldest first.

@@ -18,7 +18,7 @@ const (
 	maxWindowFactor = 4
 )
 
-// throughput sums the committed weight over a sliding window.
+// throughput sums committed weight over a sliding window.
 type throughput struct {
 	samples []throughputSample
 	weight  int
@@ -29,19 +29,36 @@ type throughputSample struct {
 	weight int
 }
 
+// addSample drops the samples that are older than window.
+func (t *throughput) addSample(now, window time.Duration, weight int) {
+	t.weight = t.getWeight(now, window) + weight
+	t.samples = append(t.samples, throughputSample{at: now, weight: weight})
+}
+
+func (t *throughput) getWeight(now, window time.Duration) int {
+	for len(t.samples) > 0 && t.samples[0].at < now-window {
+		t.weight -= t.samples[0].weight
+		t.samples = t.samples[1:]
+	}
+	return t.weight
+}
+
 // RecordCommit counts the weight of a committed block.
 func (t *Timing) RecordCommit(weight int) {
-	t.throughput.weight = t.GetRecentWeight() + weight
-	t.throughput.samples = append(t.throughput.samples, throughputSample{at: t.clock.Now(), weight: weight})
+	t.throughput.addSample(t.clock.Now(), t.NetworkTimeout(), weight)
 }
+
+// RecordOwnCommit counts the weight of a committed batch of this replica's lane.
+func (t *Timing) RecordOwnCommit(weight int) {
+	t.ownThroughput.addSample(t.clock.Now(), t.committee.BaseTimeout, weight)
+}
+
+// SetOwnHeldWeight takes the weight of this replica's unordered batches.
+func (t *Timing) SetOwnHeldWeight(weight int) { t.ownHeldWeight = weight }
 
 // GetRecentWeight returns the weight committed within the last network timeout.
 func (t *Timing) GetRecentWeight() int {
-	recent := &t.throughput
-	for oldest := t.clock.Now() - t.NetworkTimeout(); len(recent.samples) > 0 && recent.samples[0].at < oldest; {
-		recent.weight, recent.samples = recent.weight-recent.samples[0].weight, recent.samples[1:]
-	}
-	return recent.weight
+	return t.throughput.getWeight(t.clock.Now(), t.NetworkTimeout())
 }
 
 // GetWeightPerBaseTimeout returns GetRecentWeight as a rate, which queues and packet loss do not raise.
@@ -61,11 +78,27 @@ func (t *Timing) GetTargetLatency() time.Duration {
 // since throughput is at most that weight per commit latency.
 func (t *Timing) GetWindowFactor() int { return min(1+int(t.distance/windowDistance), maxWindowFactor) }
 
-// GetLaneWeight returns the bound on an origin's unordered batches.
+// GetOwnWindowFactor returns the window factor of this replica's lane. A busy lane may hold what it commits in half a base
+// timeout, because queues in a loaded cluster lengthen the commit latency whatever the distance.
+func (t *Timing) GetOwnWindowFactor() int {
+	busyWeight := t.ownThroughput.getWeight(t.clock.Now(), t.committee.BaseTimeout) / 2
+	// Receivers keep twice the lane weight, and must not evict the batches of a busy lane when commits stall.
+	heldWeight := t.ownHeldWeight * 4 / 7
+	factor := 1 + max(busyWeight, heldWeight)/int(t.committee.LaneWeight)
+	return max(t.GetWindowFactor(), min(factor, maxWindowFactor))
+}
+
+// GetLaneWeight returns the bound on the unordered batches of an origin that is not busy.
 func (t *Timing) GetLaneWeight() int { return int(t.committee.LaneWeight) * t.GetWindowFactor() }
 
-// GetOriginLaneWeight returns the bound that origin applies to its unordered batches. It may be more distant than this replica.
+// GetOwnLaneWeight returns the bound on this origin's unordered batches.
+func (t *Timing) GetOwnLaneWeight() int { return int(t.committee.LaneWeight) * t.GetOwnWindowFactor() }
+
+// GetOriginLaneWeight returns the bound that origin applies to its unordered batches. It may be busier or more distant than this replica.
 func (t *Table) GetOriginLaneWeight(origin protocol.MemberID) int {
+	if origin == t.self {
+		return t.timing.GetOwnLaneWeight()
+	}
 	factor := t.timing.GetWindowFactor()
 	if status := t.peers[origin].Status; status != nil {
 		factor = max(factor, min(int(status.WindowFactor), maxWindowFactor))
@@ -83,6 +116,7 @@ func (t *Timing) GetPacedInterval(configured time.Duration, latency *Latency, ro
 		shortest = max(configured, min(t.distance/2, configured*5/2), t.distance/6)
 		longest = min(2*shortest, longest)
 	}
+	shortest = max(shortest, t.GetLoadInterval())
 	queueing := latency.GetMinimum() - roundTripCount*t.roundTrip
 	return max(shortest, min(queueing*time.Duration(percent)/100, longest))
 }

@@ -88,6 +88,7 @@ func (t *Table) UpdateLoadShare(isLoadHeavy bool) float64 {
 			lowestShare = min(lowestShare, t.chargeLag(&t.peers[voter].lag))
 		}
 	}
+	t.timing.loadShare = lowestShare
 	return lowestShare
 }
 

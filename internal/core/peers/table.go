@@ -55,7 +55,7 @@ type Table struct {
 
 // NewTable returns a table that has heard from nobody.
 func NewTable(runtime environment.Runtime, self protocol.MemberID, committee *protocol.Committee) *Table {
-	t := &Table{clock: runtime, self: self, timing: &Timing{clock: runtime}, startedAt: runtime.Now()}
+	t := &Table{clock: runtime, self: self, timing: &Timing{clock: runtime, loadShare: 1}, startedAt: runtime.Now()}
 	t.EnterEpoch(committee)
 	return t
 }
