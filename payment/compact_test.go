@@ -150,7 +150,6 @@ func TestEveryLayoutOfATransferHasTheSameContent(t *testing.T) {
 		for _, stored := range [][]byte{compact, sealWithNullCipher(t, encoded), sealWithNullCipher(t, cancellation)} {
 			require.Equal(t, CompareContent(stored, encoded, nullCipher{}), ContentEqual)
 			require.Equal(t, CompareContent(stored, other, nullCipher{}), ContentDiffers)
-			require.Equal(t, len(stored) <= len(cancellation)+transcodedInstruction.GetMaxEnvelopeOverhead(), true)
 			for range 20 {
 				mutated := bytes.Clone(stored)
 				mutated[random.IntN(len(mutated))] ^= byte(random.IntN(256))

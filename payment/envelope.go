@@ -43,10 +43,24 @@ type Envelope struct {
 	State EnvelopeState
 	// HidesDebtor and HidesCreditor mean that the account is a bank code, and that the envelope holds the IBAN.
 	HidesDebtor, HidesCreditor bool
-	// SenderKey and RecipientKey are the numbers of two client keys.
-	SenderKey, RecipientKey uint16
 	// SealedSize is the size of the ciphertext and the tag, with which the instruction ends.
-	SealedSize uint16
+	SealedSize              uint16
+	SenderKey, RecipientKey KeyNumber
+}
+
+// KeyNumber names a gateway key of a member for ever. For a member with a replica, it is the ID of that client key.
+type KeyNumber uint32
+
+// GetKeyID returns the ID of the client key.
+func (number KeyNumber) GetKeyID() int { return int(uint16(number)) }
+
+// GetEnvelopeHeader returns what an envelope authenticates of data, a transfer whose last sealedSize bytes are the ciphertext
+// and the tag. That excludes the tag of a cancellation or an expiry, so either needs no new envelope.
+func GetEnvelopeHeader(data []byte, sealedSize int) []byte {
+	if kind := Kind(data[0]); kind == cancellationTag || kind == expiryTag {
+		data = data[1:]
+	}
+	return data[:len(data)-sealedSize]
 }
 
 // HidesAccount reports whether the transfer names a bank code.
@@ -78,21 +92,11 @@ func (fields *Fields) hasReturnDigest() bool {
 
 // AppendEnvelopeHeader is AppendCompact for a transfer that satisfies NeedsEnvelope. The caller appends the ciphertext of
 // AppendPlaintext, and the tag.
-func (fields *Fields) AppendEnvelopeHeader(buffer []byte, senderKey, recipientKey uint16, salt [EnvelopeSaltSize]byte) []byte {
+func (fields *Fields) AppendEnvelopeHeader(buffer []byte, senderKey, recipientKey KeyNumber, salt [EnvelopeSaltSize]byte) []byte {
 	buffer = fields.appendCompactFields(fields.appendPrefixes(buffer), compactHasEnvelope)
 	buffer = binary.AppendUvarint(buffer, uint64(senderKey))
 	buffer = binary.AppendUvarint(buffer, uint64(recipientKey))
 	return append(buffer, salt[:]...)
-}
-
-// GetMaxEnvelopeOverhead bounds the bytes by which the compact layout, with or without an envelope, exceeds the decoded one.
-func (fields *Fields) GetMaxEnvelopeOverhead() int {
-	const maxFlagAndFormSize = 4
-	const fixedSize = maxFlagAndFormSize + 2*binary.MaxVarintLen16 + EnvelopeSaltSize + EnvelopeTagSize
-	if len(fields.details) == 0 && !fields.hasReturnDigest() {
-		return fixedSize + referencePadding
-	}
-	return fixedSize + detailsPadding + len(fields.InstructionID)
 }
 
 // AppendPlaintext appends the padded fields that AppendEnvelopeHeader omits.
@@ -136,11 +140,11 @@ func (fields *Fields) decodeEnvelope(data []byte) (isValid bool) {
 	recipientKey, recipientSize := cutUvarint(data[senderSize:])
 	sealedSize := len(data) - senderSize - recipientSize - EnvelopeSaltSize
 	fields.Envelope.State = EnvelopeSealed
-	fields.Envelope.SenderKey = uint16(senderKey)
-	fields.Envelope.RecipientKey = uint16(recipientKey)
+	fields.Envelope.SenderKey = KeyNumber(senderKey)
+	fields.Envelope.RecipientKey = KeyNumber(recipientKey)
 	fields.Envelope.SealedSize = uint16(sealedSize)
 	plaintextSize := sealedSize - EnvelopeTagSize
-	hasValidKeys := senderSize != 0 && recipientSize != 0 && senderKey|recipientKey <= math.MaxUint16
+	hasValidKeys := senderSize != 0 && recipientSize != 0 && senderKey|recipientKey <= math.MaxUint32
 	hasValidSize := plaintextSize > 0 && plaintextSize <= maxPlaintextSize && plaintextSize%referencePadding == 0
 	return hasValidKeys && hasValidSize && !fields.Purpose.IsLiquidity() && !fields.hasReturnDigest()
 }

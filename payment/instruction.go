@@ -25,6 +25,8 @@
 //	refusal         kind, the fields of a Refusal
 //	find liquidity  kind, funding or defunding
 //	query liquidity kind, sequence (8 bytes)
+//	hand over key   kind, the fields of a KeyHandover
+//	expiry          25, transfer with a deadline
 //	set acceptance  kind, mode (1 byte)
 //	decision        kind, sequence and index (varints), verdict (1 byte), a rejection's code (4 bytes), transfer
 //	record outcome  kind, sequence and index (varints)
@@ -267,6 +269,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 		version, isValid = CancellationVersion, instruction.decodeAnyPurpose(data[1:]) && instruction.Purpose.IsLiquidity()
 	case kind == KindQueryLiquidity && len(data) == 9:
 		instruction.Sequence, version, isValid = binary.LittleEndian.Uint64(data[1:]), CancellationVersion, true
+	case kind >= KindHandOverKey && kind <= KindQueryBankCodes:
+		version, isValid = CompactVersion, isValidEnvelopeInstruction(data)
 	case kind >= KindSetAcceptance && kind <= KindSetSettlementAccount:
 		version, isValid = AcceptanceVersion, isValidAcceptanceInstruction(data)
 	case kind == KindFindDay && len(data) == 9:

@@ -125,6 +125,17 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 	case KindFindLiquidity:
 		requireCanonicalOrMalformed(t, data[1:])
 		return
+	case KindHandOverKey:
+		handover, _ := DecodeHandOverKey(data)
+		encoded = AppendHandOverKey(nil, handover)
+	case KindQueryHandovers:
+		encoded = AppendQueryHandovers(nil)
+	case KindQueryOwners:
+		accountIDs, _ := DecodeQueryOwners(data)
+		encoded = AppendQueryOwners(nil, accountIDs)
+	case KindQueryBankCodes:
+		revision, _ := DecodeQueryBankCodes(data)
+		encoded = AppendQueryBankCodes(nil, revision)
 	case KindQueryLiquidity:
 		encoded = AppendQueryLiquidity(nil, instruction.Sequence)
 	case KindRefusal:

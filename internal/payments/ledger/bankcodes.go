@@ -9,8 +9,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// paddedBankCode is a bank code and zeros.
-type paddedBankCode [14]byte
+type paddedBankCode = payment.PaddedBankCode
 
 func padBankCode(code []byte) (padded paddedBankCode) {
 	copy(padded[:], code)
@@ -29,6 +28,8 @@ type bankCodeUse struct {
 	// AccountCount counts the accounts under the code up to severalAccountsCount. FirstAccount is valid unless it is 0.
 	AccountCount uint8
 	FirstAccount uint32
+	// HasSeveralOwners is set once an account has had another owner than FirstAccount.
+	HasSeveralOwners bool
 	// SettlementAccount is valid if IsMapped is set. No other account is then under the code.
 	IsMapped          bool
 	SettlementAccount uint32
@@ -42,6 +43,10 @@ type bankCodeTable struct {
 	uses []bankCodeUse
 	// mappedCount of them have a settlement account.
 	mappedCount int
+	// hasOtherIDs is payment.BankCodeListing.HasOtherIDs.
+	hasOtherIDs bool
+	// ownerChangeCount grows whenever an account or a mapping may have changed the result of listBankCodes. Snapshots omit it.
+	ownerChangeCount int
 	// encoded is the table's part of a snapshot, or nil after a change.
 	encoded []byte
 }
@@ -65,6 +70,10 @@ func (t *bankCodeTable) setUse(use bankCodeUse) {
 	if use.IsMapped && !t.uses[index].IsMapped {
 		t.mappedCount++
 	}
+	// The first account under a code belongs to its assigned member, if it has one.
+	if previous := &t.uses[index]; use.IsMapped || use.HasSeveralOwners != previous.HasSeveralOwners {
+		t.ownerChangeCount++
+	}
 	if t.uses[index] != use {
 		t.uses[index] = use
 		t.encoded = nil
@@ -76,73 +85,101 @@ func (t *bankCodeTable) isMappedIBAN(id string) bool {
 	return t.mappedCount > 0 && payment.IsValidIBAN(id) && t.getUse(padBankCodeOf(id)).IsMapped
 }
 
-// addAccounts counts accountCount accounts, of which firstAccount is the first, after all that are counted.
-func (u *bankCodeUse) addAccounts(accountCount uint8, firstAccount uint32) {
+// accountOwners finds the current owner of an account.
+type accountOwners struct {
+	table     *table
+	directory *directory
+}
+
+func (o accountOwners) getOwner(account uint32) int {
+	return o.directory.getOwner(o.table.records.getRecord(int(account)))
+}
+
+// addAccounts counts the accounts of added, which follow all that are counted.
+func (u *bankCodeUse) addAccounts(added bankCodeUse, owners accountOwners) {
 	if u.AccountCount == 0 {
-		u.FirstAccount = firstAccount
+		u.FirstAccount = added.FirstAccount
 	}
-	u.AccountCount = min(u.AccountCount+accountCount, severalAccountsCount)
+	u.AccountCount = min(u.AccountCount+added.AccountCount, severalAccountsCount)
+	u.HasSeveralOwners = u.HasSeveralOwners || added.HasSeveralOwners || owners.getOwner(added.FirstAccount) != owners.getOwner(u.FirstAccount)
 }
 
 // countAccount counts a new account, whose normalized ID is id.
-func (t *bankCodeTable) countAccount(id string, account int) {
+func (t *bankCodeTable) countAccount(id string, account int, owners accountOwners) {
 	if payment.IsValidIBAN(id) {
 		use := t.getUse(padBankCodeOf(id))
-		use.addAccounts(1, uint32(account))
+		use.addAccounts(bankCodeUse{AccountCount: 1, FirstAccount: uint32(account)}, owners)
 		t.setUse(use)
 	}
 }
 
+// bankCodePage is the part of a bankCodeTable that one page of records implies.
+type bankCodePage struct {
+	uses        map[paddedBankCode]bankCodeUse
+	hasOtherIDs bool
+}
+
 // scanBankCodes returns the table of the existing accounts.
-func (t *table) scanBankCodes() bankCodeTable {
-	pages := make([]map[paddedBankCode]bankCodeUse, countPages(t.accountCount, recordsPerPage))
+func (o accountOwners) scanBankCodes() (scanned bankCodeTable) {
+	pages := make([]bankCodePage, countPages(o.table.accountCount, recordsPerPage))
 	_ = runTasks(len(pages), func(page int) error {
-		pages[page] = t.scanBankCodePage(page)
+		pages[page] = o.scanBankCodePage(page)
 		return nil
 	})
 	uses := map[paddedBankCode]bankCodeUse{}
 	for _, page := range pages {
-		for code, pageUse := range page {
+		scanned.hasOtherIDs = scanned.hasOtherIDs || page.hasOtherIDs
+		for code, pageUse := range page.uses {
 			use := uses[code]
 			use.Code = code
-			use.addAccounts(pageUse.AccountCount, pageUse.FirstAccount)
+			use.addAccounts(pageUse, o)
 			uses[code] = use
 		}
 	}
-	return bankCodeTable{uses: slices.SortedFunc(maps.Values(uses), func(a, b bankCodeUse) int { return bytes.Compare(a.Code[:], b.Code[:]) })}
+	scanned.uses = slices.SortedFunc(maps.Values(uses), func(a, b bankCodeUse) int { return bytes.Compare(a.Code[:], b.Code[:]) })
+	return scanned
 }
 
-func (t *table) scanBankCodePage(page int) map[paddedBankCode]bankCodeUse {
-	uses := map[paddedBankCode]bankCodeUse{}
-	for offset := range countPageAccounts(t.accountCount, recordsPerPage, page) {
+func (o accountOwners) scanBankCodePage(page int) bankCodePage {
+	scanned := bankCodePage{uses: map[paddedBankCode]bankCodeUse{}}
+	for offset := range countPageAccounts(o.table.accountCount, recordsPerPage, page) {
 		account := page*recordsPerPage + offset
-		id := payment.NormalizeAccountID(string(t.records.getRecord(account).getID()))
+		id := payment.NormalizeAccountID(string(o.table.records.getRecord(account).getID()))
+		if !payment.IsValidIBAN(id) {
+			scanned.hasOtherIDs = scanned.hasOtherIDs || account < o.directory.firstOpenedAccount
+			continue
+		}
 		code := padBankCodeOf(id)
-		// Most accounts repeat a code that has several, and need no check of their digits.
-		if use := uses[code]; use.AccountCount < severalAccountsCount && payment.IsValidIBAN(id) {
-			use.addAccounts(1, uint32(account))
-			uses[code] = use
+		previous := scanned.uses[code]
+		use := previous
+		use.addAccounts(bankCodeUse{AccountCount: 1, FirstAccount: uint32(account)}, o)
+		if use != previous {
+			scanned.uses[code] = use
 		}
 	}
-	return uses
+	return scanned
 }
 
 func (t *bankCodeTable) appendEncoding(buffer []byte) []byte {
 	if t.encoded == nil {
-		t.encoded = binary.LittleEndian.AppendUint32(nil, uint32(len(t.uses)))
+		t.encoded = binary.LittleEndian.AppendUint32(appendValue(nil, t.hasOtherIDs), uint32(len(t.uses)))
 		// Execution waits for this loop, which appendList would run by reflection.
 		for index := range t.uses {
 			use := &t.uses[index]
 			t.encoded = binary.LittleEndian.AppendUint32(append(append(t.encoded, use.Code[:]...), use.AccountCount), use.FirstAccount)
-			t.encoded = binary.LittleEndian.AppendUint32(appendValue(t.encoded, use.IsMapped), use.SettlementAccount)
+			t.encoded = binary.LittleEndian.AppendUint32(appendValue(appendValue(t.encoded, use.HasSeveralOwners), use.IsMapped), use.SettlementAccount)
 		}
 	}
 	return append(buffer, t.encoded...)
 }
 
 func (d *stateDecoder) decodeBankCodes(t *bankCodeTable, accountCount int) {
+	d.decodeValue(&t.hasOtherIDs)
 	t.uses = decodeList[bankCodeUse](d)
 	for _, use := range t.uses {
+		if use.AccountCount > 0 {
+			d.requireBelow("first account of a bank code", int(use.FirstAccount), accountCount)
+		}
 		if use.IsMapped {
 			d.requireBelow("settlement account", int(use.SettlementAccount), accountCount)
 			t.mappedCount++

@@ -72,7 +72,7 @@ func generateRequests(paymentCount, accountCount int, isSkewed, isCompact bool) 
 			}))
 			if isCompact && instruction.Decode(encoded) == nil {
 				owner, _ := generator.FindIndex(instruction.Creditor)
-				header := instruction.AppendEnvelopeHeader(nil, uint16(member), uint16(owner%benchmarkMemberCount), [payment.EnvelopeSaltSize]byte{})
+				header := instruction.AppendEnvelopeHeader(nil, payment.KeyNumber(member), payment.KeyNumber(owner%benchmarkMemberCount), [payment.EnvelopeSaltSize]byte{})
 				encoded = append(instruction.AppendPlaintext(header), make([]byte, payment.EnvelopeTagSize)...)
 			}
 			requests[index].Payload = protocol.AppendItem(requests[index].Payload, encoded)

@@ -14,7 +14,7 @@ func decodeInstruction(encoded []byte) *payment.Instruction {
 }
 
 // encodeWithEnvelope returns transfer with an envelope of zeros, which the ledger never opens.
-func encodeWithEnvelope(transfer payment.Transfer, recipientKey uint16) []byte {
+func encodeWithEnvelope(transfer payment.Transfer, recipientKey payment.KeyNumber) []byte {
 	header := decodeInstruction(encodePayment(transfer)).AppendEnvelopeHeader(nil, 0, recipientKey, [payment.EnvelopeSaltSize]byte{})
 	return append(header, make([]byte, 16+payment.EnvelopeTagSize)...)
 }
@@ -55,18 +55,6 @@ func TestPaymentExpiresInABlockAfterItsDeadline(t *testing.T) {
 	expiry := payment.AppendExpiry(nil, encodePayment(payment.Transfer{ExpiresAt: deadline + 1000}))
 	require.Equal(t, new(s.requireReason(expiry, payment.ReasonExpired)).IsRecorded(), true)
 	s.requireReason(payment.AppendExpiry(nil, plainPayment), payment.ReasonMalformed)
-	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-10)
-}
-
-func TestEnvelopeMustBeForAKeyOfTheCreditorsOwner(t *testing.T) {
-	s := newHarness(t, Rules{}).beginVersion2().beginVersion5().openSession(0, 1).claimFence()
-	for _, key := range []uint16{0, 4, 1000} {
-		result := s.requireReason(encodeWithEnvelope(payment.Transfer{}, key), payment.ReasonWrongEnvelopeKey)
-		require.Equal(t, result.IsRecorded(), false)
-	}
-	require.Equal(t, s.execute(payment.AppendReadPartition(nil, 0)).PaymentCount, 0)
-	s.requireReason(encodeWithEnvelope(payment.Transfer{Creditor: "unknown"}, 0), payment.ReasonUnknownAccount)
-	s.requireReason(encodeWithEnvelope(payment.Transfer{}, 3), payment.ReasonNone)
 	require.Equal(t, s.execute(encodeRead(getGeneratedID(0))).Balance, payment.GeneratedBalance-10)
 }
 

@@ -1,13 +1,83 @@
 package ledger
 
-import "mirova.example/viewsync/payment"
+import (
+	"cmp"
+	"slices"
 
-// hasWrongEnvelopeKey reports whether a transfer has an envelope that owner, which owns its creditor, cannot open. A retired
-// key of owner is accepted, because a rotation hands it over to the next one.
-func (s *state) hasWrongEnvelopeKey(envelope payment.Envelope, owner int) bool {
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/payment"
+)
+
+// getKeyHolder returns the member whose key has number, or payment.NoMember.
+func (s *state) getKeyHolder(number payment.KeyNumber) int {
+	if int(number) >= len(s.keys) {
+		return payment.NoMember
+	}
+	return int(s.keys[number].Member)
+}
+
+// hasWrongEnvelopeKey reports whether a transfer has an envelope that is not from a key of payer to one of payee. A retired
+// key is accepted, because a rotation hands it over to the next one.
+func (s *state) hasWrongEnvelopeKey(envelope *payment.Envelope, payer, payee int) bool {
 	if envelope.State == payment.EnvelopeAbsent {
 		return false
 	}
-	key := int(envelope.RecipientKey)
-	return key >= len(s.keys) || int(s.keys[key].Member) != owner
+	return s.getKeyHolder(envelope.SenderKey) != payer || s.getKeyHolder(envelope.RecipientKey) != payee
+}
+
+// mayHoldKey reports whether key belongs to member, or to a former member whose accounts it owns.
+func (s *state) mayHoldKey(member int, key payment.KeyNumber) bool {
+	holder := s.getKeyHolder(key)
+	return holder != payment.NoMember && int(s.directory.members[holder].Owner) == member
+}
+
+// handOverKey never replaces a handover, so the holder of a leaked key cannot make earlier envelopes unreadable.
+func (s *state) handOverKey(caller *application.Context, data []byte) payment.Reason {
+	added, _ := payment.DecodeHandOverKey(data) // Decode has validated it.
+	isSignedByRecipient := s.getKeyHolder(added.RecipientKey) == caller.Member && added.RecipientKey.GetKeyID() == caller.Key
+	if !isSignedByRecipient || !s.mayHoldKey(caller.Member, added.Key) {
+		return payment.ReasonNotAuthorized
+	}
+	first, _ := slices.BinarySearchFunc(s.handovers, added.RecipientKey, func(stored payment.KeyHandover, key payment.KeyNumber) int {
+		return cmp.Compare(stored.RecipientKey, key)
+	})
+	end := first
+	for ; end < len(s.handovers) && s.handovers[end].RecipientKey == added.RecipientKey; end++ {
+		if s.handovers[end] == added {
+			return payment.ReasonNone
+		}
+		if s.handovers[end].Key == added.Key {
+			return payment.ReasonDuplicateID
+		}
+	}
+	if end-first == payment.MaxHandoversPerKey {
+		return payment.ReasonAccountLimit
+	}
+	s.handovers = slices.Insert(s.handovers, end, added)
+	return payment.ReasonNone
+}
+
+func (s *state) queryHandovers(member int) []byte {
+	var selected []payment.KeyHandover
+	for _, stored := range s.handovers {
+		if s.mayHoldKey(member, stored.RecipientKey) {
+			selected = append(selected, stored)
+		}
+	}
+	return payment.EncodeHandovers(selected)
+}
+
+// queryEnvelopes returns the response to a query that serves envelopes, or nil for any other.
+func (ledger *Ledger) queryEnvelopes(member int, kind payment.Kind, query []byte) []byte {
+	switch {
+	case ledger.state.version < versionEnvelopes:
+		return nil
+	case kind == payment.KindQueryHandovers:
+		return ledger.state.queryHandovers(member)
+	case kind == payment.KindQueryOwners:
+		return ledger.queryOwners(query)
+	case kind == payment.KindQueryBankCodes:
+		return ledger.queryBankCodes(query)
+	}
+	return nil
 }

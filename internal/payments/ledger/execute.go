@@ -57,6 +57,8 @@ func (ledger *Ledger) executeUnrecorded(request *application.Request, index int,
 		return ledger.state.executeClaim(request, instruction.Generation)
 	case payment.KindCommitCheckpoint:
 		return ledger.state.commitCheckpoint(request.Member, request.Instructions[index])
+	case payment.KindHandOverKey:
+		return payment.Result{Reason: ledger.state.handOverKey(&request.Context, request.Instructions[index])}
 	case payment.KindSetStatus:
 		return ledger.executeSetStatus(request, instruction)
 	case payment.KindDecision:
@@ -138,7 +140,7 @@ func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
 	}
 	reason = ledger.addAccount(member, []byte(id))
 	if reason == payment.ReasonNone && s.version >= versionAcceptance {
-		s.bankCodes.countAccount(id, ledger.table.accountCount-1)
+		s.bankCodes.countAccount(id, ledger.table.accountCount-1, accountOwners{&ledger.table, s.directory})
 	}
 	return reason
 }
@@ -189,6 +191,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	}
 	if reservationQuery, isValid := payment.DecodeReservationQuery(query); isValid {
 		return ledger.state.reservations.queryReservations(caller.Member, reservationQuery), nil
+	}
+	if response := ledger.queryEnvelopes(caller.Member, instruction.Kind, query); response != nil {
+		return response, nil
 	}
 	if instruction.Kind == payment.KindQueryDay {
 		return ledger.state.queryDay(instruction.Date), nil

@@ -43,10 +43,20 @@ func (f *fence) isHeldBy(key int, session uint64) bool {
 	return f.Generation > 0 && int(f.Key) == key && f.Session == session
 }
 
+// stoppedSessionFlag marks fence.Session after stopSession.
+const stoppedSessionFlag = 1 << 63
+
+// stopSession ends the paying session after a transfer that its gateway must seal again, so that no later transfer overtakes it.
+func (f *fence) stopSession() { f.Session ^= stoppedSessionFlag }
+
+func (f *fence) hasStopped(key int, session uint64) bool {
+	return f.isHeldBy(key, session^stoppedSessionFlag)
+}
+
 func (s *state) executeClaim(request *application.Request, generation uint64) payment.Result {
 	result, p, key := s.readPayer(&request.Context, request.Session), &s.payers[request.Member], &s.keys[request.Key]
 	key.HighestClaimant = max(key.HighestClaimant, request.Session)
-	if generation != p.Generation {
+	if generation != p.Generation || s.version >= versionEnvelopes && p.hasStopped(request.Key, request.Session) {
 		result.Reason = payment.ReasonNotPayingSession
 		return result
 	}

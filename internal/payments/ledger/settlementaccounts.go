@@ -34,7 +34,7 @@ func (ledger *Ledger) setSettlementAccount(member int, data []byte) payment.Reas
 }
 
 func (ledger *Ledger) getAccountOwner(account uint32) int {
-	return ledger.state.directory.getOwner(ledger.table.records.getRecord(int(account)))
+	return accountOwners{&ledger.table, ledger.state.directory}.getOwner(account)
 }
 
 // resolveWithBankCodes is directory.resolveTransfer that also applies the settlement accounts. It modifies transfer.

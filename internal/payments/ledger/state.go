@@ -25,6 +25,9 @@ type state struct {
 	statusOrder  statusOrder
 	reservations reservationTable
 	bankCodes    bankCodeTable
+	ownerListing ownerListing
+	// handovers is in ascending order of RecipientKey.
+	handovers []payment.KeyHandover
 	// encodedSize is that of the last snapshot, so that the next allocates once.
 	encodedSize int
 

@@ -27,7 +27,7 @@ import (
 //	the lists of evictedLiquidity and of liquidityRecord
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
-//	from version 5, the version (1 byte), the list of bankCodeUse, and the reservationTable
+//	from version 5, the version (1 byte), the bankCodeTable, the reservationTable, and the list of payment.KeyHandover
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -90,6 +90,7 @@ func (s *state) encode(balancePageCount int) []byte {
 	if s.version >= versionStoredVersion {
 		buffer = append(buffer, uint8(s.version))
 		buffer = s.reservations.appendEncoding(s.bankCodes.appendEncoding(buffer))
+		buffer = appendList(buffer, s.handovers)
 	}
 	s.encodedSize = len(buffer)
 	return buffer
@@ -201,6 +202,7 @@ func (d *stateDecoder) decodeVersionedSections(s *state, accountCount int) {
 		}
 		d.decodeBankCodes(&s.bankCodes, accountCount)
 		d.decodeReservations(&s.reservations, len(s.payers), accountCount)
+		s.handovers = decodeList[payment.KeyHandover](d)
 	}
 }
 

@@ -70,6 +70,9 @@ func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instru
 // settleTransfer makes the remaining checks of an admitted transfer of request, moves its amount, and completes result.
 func (ledger *Ledger) settleTransfer(request *application.Request, transfer *resolvedTransfer, result *payment.Result) {
 	result.Reason = ledger.state.checkTransfer(request, transfer)
+	if result.Reason == payment.ReasonWrongEnvelopeKey && !result.IsUnfenced {
+		ledger.state.payers[request.Member].stopSession()
+	}
 	if transfer.requiresAcceptance && result.Reason == payment.ReasonNone {
 		result.Reason = ledger.applyAcceptanceMode(request, transfer)
 		if result.Reason == payment.ReasonReserved {
@@ -100,7 +103,7 @@ func (s *state) checkTransfer(request *application.Request, transfer *resolvedTr
 			return reason
 		}
 	}
-	if transfer.memberReason == payment.ReasonNone && s.hasWrongEnvelopeKey(transfer.envelope, int(transfer.creditorMember)) {
+	if transfer.memberReason == payment.ReasonNone && s.hasWrongEnvelopeKey(&transfer.envelope, request.Member, int(transfer.creditorMember)) {
 		return payment.ReasonWrongEnvelopeKey
 	}
 	return transfer.memberReason

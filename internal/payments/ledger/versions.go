@@ -46,6 +46,8 @@ const (
 	versionRecordGroups = payment.GroupVersion
 	// versionCleanLiquidity refuses a new funding or defunding that may have an unclean ID from a gateway of v0.4.0.
 	versionCleanLiquidity = 5
+	// versionEnvelopes adds the handovers of keys, and the queries for the owners of creditors.
+	versionEnvelopes = payment.CompactVersion
 	// versionAcceptance adds reservations and settlement accounts.
 	versionAcceptance = payment.AcceptanceVersion
 )
@@ -56,7 +58,7 @@ var versionMigrations = map[int]func(*state, *table){
 		s.liquidity.createFilters(&s.calendar)
 		s.boundUnheldRejections()
 	},
-	versionAcceptance: func(s *state, t *table) { s.bankCodes = t.scanBankCodes() },
+	versionAcceptance: func(s *state, t *table) { s.bankCodes = accountOwners{t, s.directory}.scanBankCodes() },
 }
 
 // raiseVersion runs the migration of each version above s.version, up to and including version.

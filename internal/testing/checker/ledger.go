@@ -66,6 +66,7 @@ type sequentialLedger struct {
 	pendingRecords []pendingRecord
 
 	acceptance ledgerAcceptance
+	handovers  map[payment.KeyNumber][]payment.KeyHandover
 }
 
 type ledgerAccount struct {
@@ -93,7 +94,7 @@ func newSequentialLedger(generator payment.AccountGenerator, accountCount int, r
 		opened: map[string][]ledgerAccount{}, openedCounts: map[int]int{}, successors: map[int]int{},
 		payers: map[int]*ledgerPayer{}, keys: map[protocol.KeyID]*ledgerKey{}, liquidityByAgent: map[int][]settledLiquidity{},
 		statuses: map[int]payment.AccountStatus{}, statusSequences: map[int]uint64{}, quotas: map[int]int{}, agent: noOwner, day: newLedgerDay(0, nil),
-		acceptance: newLedgerAcceptance(),
+		acceptance: newLedgerAcceptance(), handovers: map[payment.KeyNumber][]payment.KeyHandover{},
 	}
 	l.clock, _ = ledger.NewDayClock(rules.Schedule) // Loading the cluster file has validated it.
 	for index := range l.balances {
@@ -126,6 +127,9 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		result = l.executeTransfer(call, data)
 	case instruction.Kind >= payment.KindSetAcceptance && instruction.Kind <= payment.KindSetSettlementAccount:
 		result = l.executeAcceptanceInstruction(call, data)
+	case instruction.Kind == payment.KindHandOverKey:
+		result.Reason = l.handOverKey(call, data)
+	case instruction.Kind >= payment.KindQueryHandovers && instruction.Kind <= payment.KindQueryBankCodes:
 	case instruction.Kind == payment.KindFindLiquidity:
 		result = l.findLiquidity(call)
 	case instruction.Kind == payment.KindQueryDay || instruction.Kind == payment.KindQueryLiquidity:
@@ -246,9 +250,9 @@ func (l *sequentialLedger) moveFunds(call *ledgerCall, debtor, creditor ledgerAc
 }
 
 func (l *sequentialLedger) checkEnvelopeKey(call *ledgerCall, creditor ledgerAccount) payment.Reason {
-	envelope, keys := l.instruction.Envelope, call.committee.ClientKeys
-	isOwnersKey := int(envelope.RecipientKey) < len(keys) && int(keys[envelope.RecipientKey].Member) == creditor.owner
-	if envelope.State == payment.EnvelopeAbsent || isOwnersKey {
+	envelope := l.instruction.Envelope
+	hasKeysOfBothParties := call.getKeyHolder(envelope.SenderKey) == call.getMember() && call.getKeyHolder(envelope.RecipientKey) == creditor.owner
+	if envelope.State == payment.EnvelopeAbsent || hasKeysOfBothParties {
 		return payment.ReasonNone
 	}
 	return payment.ReasonWrongEnvelopeKey

@@ -13,7 +13,9 @@ import (
 
 // ledgerPayer holds a member's successful claims and recorded transfers.
 type ledgerPayer struct {
-	claims       []ledgerCall
+	claims []ledgerCall
+	// isStopped means that the session of the last claim has signed a transfer with a wrong envelope key.
+	isStopped    bool
 	lastSequence uint64
 	// undatedBound is the last block with an undated transfer or, before version 3, with any activity after one.
 	undatedBound uint64
@@ -48,6 +50,10 @@ func (l *sequentialLedger) markActivity(call *ledgerCall) {
 }
 
 func (p *ledgerPayer) isPayingSession(call *ledgerCall) bool {
+	return p.hasLastClaim(call) && !p.isStopped
+}
+
+func (p *ledgerPayer) hasLastClaim(call *ledgerCall) bool {
 	last := len(p.claims) - 1
 	return last >= 0 && p.claims[last].key == call.key && p.claims[last].session == call.session
 }
@@ -94,7 +100,11 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 		result = l.applyToAccounts(call)
 	}
 	result.IsUnfenced = isUnfenced
-	if isUnfenced || result.Reason == payment.ReasonWrongEnvelopeKey {
+	if isUnfenced {
+		return result
+	}
+	if result.Reason == payment.ReasonWrongEnvelopeKey {
+		payer.isStopped = true
 		return result
 	}
 	if call.committee.Version >= protocol.Version4 && l.instruction.IsVersion2Return() {
@@ -150,11 +160,13 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 		return payment.Result{}
 	case payment.KindClaim:
 		result, key := l.describePayer(payer, call), l.getKey(call.key)
-		if key.highestClaimant = max(key.highestClaimant, call.session); instruction.Generation != result.Generation {
+		key.highestClaimant = max(key.highestClaimant, call.session)
+		if instruction.Generation != result.Generation || payer.isStopped && payer.hasLastClaim(call) {
 			result.Reason = payment.ReasonNotPayingSession
 			return result
 		}
 		payer.claims = append(payer.claims, *call)
+		payer.isStopped = false
 		l.markActivity(call)
 		return result
 	default:

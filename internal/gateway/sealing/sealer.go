@@ -1,0 +1,169 @@
+// Package sealing turns the transfers that a gateway has accepted into those that it signs: compact ones whose reference and
+// details are in an envelope for the creditor's owner.
+package sealing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"mirova.example/viewsync/internal/payments/envelope"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// Ledger is the part of a query.Reader that a Sealer needs.
+type Ledger interface {
+	GetEpochs() *protocol.Epochs
+	CollectApplicationAnswers(ctx context.Context, query []byte) ([][]byte, error)
+	QueryAgreedAnswer(ctx context.Context, query []byte) ([]byte, error)
+	RaiseMinimumSequence(sequence protocol.Sequence)
+}
+
+// Config describes the member and the cluster of a Sealer.
+type Config struct {
+	Member  protocol.MemberID
+	Keyring *envelope.Keyring
+	Ledger  Ledger
+	// Generator has created the first GeneratedCount accounts.
+	Generator      payment.AccountGenerator
+	GeneratedCount int
+}
+
+// Sealer is safe for concurrent use.
+type Sealer struct {
+	config Config
+	// owners is replaced by InvalidateOwners, so that a load in progress cannot restore stale owners.
+	owners atomic.Pointer[ownerSlot]
+}
+
+// New returns a sealer that knows no owner yet.
+func New(config Config) *Sealer {
+	s := &Sealer{config: config}
+	s.owners.Store(newOwnerSlot())
+	return s
+}
+
+var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
+
+// SealTransfers replaces each of transfers, which are encoded transfers or cancellations without an envelope, once
+// payment.CompactVersion is active. It waits for f+1 replicas if it does not know the owner of a creditor.
+func (s *Sealer) SealTransfers(ctx context.Context, transfers [][]byte) error {
+	if !s.isActive() {
+		return nil
+	}
+	table, err := s.getOwners(ctx)
+	if err != nil {
+		return err
+	}
+	const typicalGrowth = 48
+	size := 0
+	for _, data := range transfers {
+		size += len(data) + typicalGrowth
+	}
+	run := sealingRun{Sealer: s, table: table, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
+	defer instructionPool.Put(run.instruction)
+	var unsealed []*[]byte
+	for index := range transfers {
+		run.decodeTransfer(transfers[index])
+		if recipient, isKnown := run.findRecipient(); isKnown {
+			transfers[index], err = run.encodeTransfer(recipient)
+		} else {
+			unsealed = append(unsealed, &transfers[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for chunk := range slices.Chunk(unsealed, payment.MaxOwnerQueryAccounts) {
+		if err := run.sealForQueriedOwners(ctx, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Sealer) isActive() bool {
+	return s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion
+}
+
+// sealingRun is one call of SealTransfers.
+type sealingRun struct {
+	*Sealer
+	table *ownerTable
+	// buffer holds the results.
+	buffer []byte
+	// instruction is the result of decodeTransfer, and creditorCode the entry of its creditor if hasCreditorCode is set.
+	instruction     *payment.Instruction
+	creditorCode    payment.BankCodeOwner
+	hasCreditorCode bool
+}
+
+// decodeTransfer also moves the IBANs behind settlement accounts into the envelope.
+func (r *sealingRun) decodeTransfer(data []byte) {
+	transfer := r.instruction
+	_ = transfer.Decode(data) // The gateway has encoded it.
+	r.creditorCode, r.hasCreditorCode = r.table.findBankCode(transfer.Creditor)
+	if r.table.hasMappedCodes && !transfer.Purpose.IsLiquidity() {
+		debtorCode, _ := r.table.findBankCode(transfer.Account)
+		transfer.HideAccounts(debtorCode.IsMapped, r.creditorCode.IsMapped)
+	}
+}
+
+// findRecipient returns the member that may read the envelope of the decoded transfer beside the payer.
+func (r *sealingRun) findRecipient() (recipient int, isKnown bool) {
+	transfer := r.instruction
+	switch {
+	case transfer.IsCancellation || !transfer.NeedsEnvelope():
+		return payment.NoMember, true
+	case transfer.HasCreditorMember && transfer.Purpose == payment.PurposeReturn:
+		return r.table.getCurrentOwner(transfer.CreditorMember), true
+	case transfer.HasCreditorMember:
+		return transfer.CreditorMember, true
+	case r.hasCreditorCode:
+		return int(r.creditorCode.Member), true
+	}
+	// The trial accounts of all members share one bank code. The cluster file defines their owners.
+	index, isGenerated := r.config.Generator.FindIndex(transfer.Creditor)
+	if isGenerated && index < r.config.GeneratedCount {
+		return r.table.getCurrentOwner(payment.GetGeneratedOwner(index, r.config.Generator.MemberCount)), true
+	}
+	return r.table.findAccountOwner(transfer.Creditor)
+}
+
+// encodeTransfer returns the decoded transfer, with an envelope for recipient if it needs one.
+func (r *sealingRun) encodeTransfer(recipient int) (_ []byte, err error) {
+	// A transfer to no member or to a former one never settles.
+	if recipient == payment.NoMember || r.table.isFormerMember(recipient) {
+		recipient = int(r.config.Member)
+	}
+	start := len(r.buffer)
+	if r.instruction.NeedsEnvelope() {
+		r.buffer, err = r.config.Keyring.AppendSealed(r.buffer, &r.instruction.Fields, protocol.MemberID(recipient))
+	} else {
+		r.buffer = r.instruction.AppendCompact(r.buffer)
+	}
+	return slices.Clip(r.buffer[start:]), err
+}
+
+func (r *sealingRun) sealForQueriedOwners(ctx context.Context, transfers []*[]byte) error {
+	creditors := make([]string, len(transfers))
+	for index, data := range transfers {
+		r.decodeTransfer(*data)
+		creditors[index] = string(r.instruction.Creditor)
+	}
+	owners, err := r.queryOwners(ctx, creditors)
+	if err != nil {
+		return err
+	}
+	r.table.addAccounts(creditors, owners)
+	for index, data := range transfers {
+		r.decodeTransfer(*data)
+		*data, err = r.encodeTransfer(int(owners[index]))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

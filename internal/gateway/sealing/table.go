@@ -1,0 +1,88 @@
+package sealing
+
+import (
+	"sync"
+
+	"mirova.example/viewsync/payment"
+)
+
+// maxCachedAccounts bounds the memory of an ownerTable to about 70 MB.
+const maxCachedAccounts = 1 << 20
+
+// ownerTable holds what f+1 replicas have reported under one payment.BankCodeListing. It is safe for concurrent use.
+type ownerTable struct {
+	revision                    uint64
+	hasOtherIDs, hasMappedCodes bool
+	codes                       map[payment.PaddedBankCode]payment.BankCodeOwner
+	// formerMembers maps a member that has left to the owner of its accounts.
+	formerMembers map[int]int
+
+	// mutex guards accounts, which holds the owners of existing accounts that codes does not cover.
+	mutex    sync.RWMutex
+	accounts map[string]uint16
+}
+
+func newOwnerTable(listing *payment.BankCodeListing) *ownerTable {
+	table := &ownerTable{
+		revision: listing.Revision, hasOtherIDs: listing.HasOtherIDs,
+		codes: make(map[payment.PaddedBankCode]payment.BankCodeOwner, len(listing.Codes)), formerMembers: map[int]int{}, accounts: map[string]uint16{},
+	}
+	for _, listed := range listing.Codes {
+		table.codes[listed.Code] = listed
+		table.hasMappedCodes = table.hasMappedCodes || listed.IsMapped
+	}
+	for _, former := range listing.FormerMembers {
+		table.formerMembers[int(former.Member)] = int(former.Owner)
+	}
+	return table
+}
+
+// findBankCode returns the entry that covers account.
+func (t *ownerTable) findBankCode(account []byte) (_ payment.BankCodeOwner, exists bool) {
+	id := string(account)
+	var code payment.PaddedBankCode
+	payment.AppendBankCode(code[:0], id)
+	listed, exists := t.codes[code]
+	if !exists || !payment.IsValidIBAN(id) {
+		return payment.BankCodeOwner{}, false
+	}
+	return listed, true
+}
+
+func (t *ownerTable) isFormerMember(member int) bool {
+	_, isFormer := t.formerMembers[member]
+	return isFormer
+}
+
+// getCurrentOwner returns the member that owns the accounts which were created for member.
+func (t *ownerTable) getCurrentOwner(member int) int {
+	if owner, isFormer := t.formerMembers[member]; isFormer {
+		return owner
+	}
+	return member
+}
+
+// findAccountOwner returns the member that a transfer to account would pay if it names none, or payment.NoMember.
+func (t *ownerTable) findAccountOwner(account []byte) (owner int, isKnown bool) {
+	if !t.hasOtherIDs && !payment.IsValidIBAN(string(account)) {
+		return payment.NoMember, true
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	member, isKnown := t.accounts[string(account)]
+	return int(member), isKnown
+}
+
+// addAccounts omits the accounts that do not exist, because those may be opened at any time.
+func (t *ownerTable) addAccounts(accounts []string, owners []int32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.accounts) >= maxCachedAccounts {
+		clear(t.accounts)
+	}
+	for index, owner := range owners {
+		if owner != payment.NoMember {
+			t.accounts[accounts[index]] = uint16(owner)
+		}
+	}
+}

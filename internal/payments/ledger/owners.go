@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"mirova.example/viewsync/payment"
+)
+
+// ownerListing caches the response to payment.AppendQueryBankCodes. Snapshots omit it.
+type ownerListing struct {
+	// directory and ownerChangeCount are those from which encoded was computed.
+	directory        *directory
+	ownerChangeCount int
+	revision         uint64
+	encoded          []byte
+}
+
+func (ledger *Ledger) queryOwners(query []byte) []byte {
+	accountIDs, _ := payment.DecodeQueryOwners(query) // Decode has validated it.
+	owners := make([]int32, len(accountIDs))
+	for index, id := range accountIDs {
+		owners[index] = payment.NoMember
+		if found, reason := ledger.findAccount(anyMember, []byte(id)); reason == payment.ReasonNone {
+			owners[index] = int32(ledger.state.directory.getOwner(found.record))
+		}
+	}
+	return payment.EncodeOwners(owners)
+}
+
+func (ledger *Ledger) queryBankCodes(query []byte) []byte {
+	s := ledger.state
+	if s.ownerListing.directory != s.directory || s.ownerListing.ownerChangeCount != s.bankCodes.ownerChangeCount {
+		listing := ledger.listBankCodes()
+		listing.Revision = xxhash.Sum64(payment.EncodeBankCodeListing(listing)) | 1
+		s.ownerListing = ownerListing{s.directory, s.bankCodes.ownerChangeCount, listing.Revision, payment.EncodeBankCodeListing(listing)}
+	}
+	if knownRevision, _ := payment.DecodeQueryBankCodes(query); knownRevision == s.ownerListing.revision {
+		return query
+	}
+	return s.ownerListing.encoded
+}
+
+// listBankCodes lists the mapped codes first, because a gateway cannot learn those from payment.AppendQueryOwners.
+func (ledger *Ledger) listBankCodes() *payment.BankCodeListing {
+	s := ledger.state
+	listing := &payment.BankCodeListing{HasOtherIDs: s.bankCodes.hasOtherIDs}
+	for member, described := range s.directory.members {
+		if described.IsRetired {
+			listing.FormerMembers = append(listing.FormerMembers, payment.FormerMember{Member: uint16(member), Owner: described.Owner})
+		}
+	}
+	for _, use := range s.bankCodes.uses {
+		if use.IsMapped {
+			listing.Codes = append(listing.Codes, payment.BankCodeOwner{Code: use.Code, Member: uint16(ledger.getAccountOwner(use.SettlementAccount)), IsMapped: true})
+		}
+	}
+	mappedCount := len(listing.Codes)
+	for code, member := range s.directory.bankCodeOwners {
+		use := s.bankCodes.getUse(padBankCode([]byte(code)))
+		ownsAllAccounts := use.AccountCount == 0 || !use.HasSeveralOwners && ledger.getAccountOwner(use.FirstAccount) == member
+		if ownsAllAccounts && !use.IsMapped {
+			listing.Codes = append(listing.Codes, payment.BankCodeOwner{Code: use.Code, Member: uint16(member)})
+		}
+	}
+	slices.SortFunc(listing.Codes[mappedCount:], func(a, b payment.BankCodeOwner) int { return bytes.Compare(a.Code[:], b.Code[:]) })
+	listing.Codes = listing.Codes[:min(len(listing.Codes), payment.MaxListedBankCodes)]
+	return listing
+}

@@ -1,0 +1,28 @@
+package payment
+
+import (
+	"bytes"
+	"testing"
+)
+
+func FuzzOwnerResponses(f *testing.F) {
+	f.Add(EncodeOwners([]int32{NoMember, 3}))
+	f.Add(EncodeHandovers([]KeyHandover{{Key: 1, RecipientKey: 2}}))
+	f.Add(EncodeBankCodeListing(&BankCodeListing{Revision: 1, FormerMembers: []FormerMember{{1, 2}}, Codes: []BankCodeOwner{{Member: 3}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		encoded := data
+		if owners, err := DecodeOwners(data); err == nil {
+			encoded = EncodeOwners(owners)
+		}
+		if handovers, err := DecodeHandovers(data); err == nil {
+			encoded = EncodeHandovers(handovers)
+		}
+		// A boolean decodes from any byte, so only the size of a listing is canonical.
+		if listing, err := DecodeBankCodeListing(data); err == nil && len(EncodeBankCodeListing(listing)) != len(data) {
+			t.Fatalf("%q was decoded as a listing of another size", data)
+		}
+		if !bytes.Equal(encoded, data) {
+			t.Fatalf("%q was encoded again as %q", data, encoded)
+		}
+	})
+}
