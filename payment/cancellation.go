@@ -6,11 +6,7 @@ const CancellationVersion = 5
 // Before CancellationVersion, a cancellation is its payment with the negated amount, which the ledger records
 // with ReasonInvalidAmount. CreditorMember distinguishes it from a payment of a negative amount: it is
 // cancellationMarker if the payment names no member, and otherwise cancellationMarker + 1 + that member.
-const (
-	cancellationMarker = 50_000
-	// maxVersion4MemberCount bounds the members of a ledger of protocol version 4.
-	maxVersion4MemberCount = 4096
-)
+const cancellationMarker = 50_000
 
 // AppendCancellation appends an instruction that uses up the ID and the UETR of an encoded transfer and moves no
 // money. The ledger refuses it whenever it would refuse the transfer without a record. The cluster must have
@@ -25,7 +21,7 @@ func AppendCancellation(buffer, transfer []byte, protocolVersion uint8) ([]byte,
 	if protocolVersion >= CancellationVersion {
 		return append(append(buffer, byte(cancellationTag)), transfer...), nil
 	}
-	if instruction.Amount <= 0 || instruction.CreditorMember >= maxVersion4MemberCount {
+	if instruction.Amount <= 0 || instruction.CreditorMember >= MaxMemberCount {
 		return append(buffer, transfer...), nil
 	}
 	negated := instruction.CopyTransfer()
@@ -41,7 +37,7 @@ func AppendCancellation(buffer, transfer []byte, protocolVersion uint8) ([]byte,
 // interpretVersion4Cancellation restores the cancelled payment if the decoded transfer has the marker.
 func (fields *Fields) interpretVersion4Cancellation() {
 	markerOffset := fields.CreditorMember - cancellationMarker
-	hasMarker := markerOffset >= 0 && markerOffset <= maxVersion4MemberCount
+	hasMarker := markerOffset >= 0 && markerOffset <= MaxMemberCount
 	if !hasMarker || -fields.Amount <= 0 {
 		return
 	}

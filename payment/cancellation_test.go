@@ -16,7 +16,7 @@ var cancellableTransfers = []Transfer{
 	{ID: "p-1", Debtor: "a", Creditor: "b", Amount: 1},
 	{ID: "p-2", Debtor: "a", Creditor: "b", Amount: math.MaxInt64, UETR: cancelledUETR, Date: 20826, Reference: strings.Repeat("é", MaxReferenceLength)},
 	{ID: "p-3", Debtor: "a", Creditor: "b", Amount: 1250, HasCreditorMember: true},
-	{ID: "p-4", Creditor: "b", Amount: 1250, Purpose: PurposeFunding, CreditorMember: maxVersion4MemberCount - 1, HasCreditorMember: true},
+	{ID: "p-4", Creditor: "b", Amount: 1250, Purpose: PurposeFunding, CreditorMember: MaxMemberCount - 1, HasCreditorMember: true},
 	{ID: "p-5", Debtor: "a", Creditor: "b", Amount: 5, Purpose: PurposeReturn, Original: Original{Sequence: 3, ID: "p-1", Amount: 9}},
 }
 

@@ -7,10 +7,20 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"slices"
 )
 
 // CurrentDay selects the open business day in AppendQueryDay and AppendReadDay.
 const CurrentDay Date = math.MaxUint16
+
+// OtherMembers stands in Day.MemberNumbers for the members that the day does not list one by one.
+const OtherMembers = math.MaxUint16
+
+// The flags of an encoded Day.
+const (
+	dayIsClosed = 1 << iota
+	dayHasMemberNumbers
+)
 
 // Day is a business day. Every date from the ledger's first day on has one, and their blocks are consecutive.
 type Day struct {
@@ -22,8 +32,11 @@ type Day struct {
 	FirstSequence, LastSequence uint64
 	// CloseTime, in Unix nanoseconds, is the time of the block that closed the day, or when the open day is due to close.
 	CloseTime int64
-	// Members is indexed by member. In the open day, it has only Opening and Reassigned.
+	// Members is indexed by member, unless MemberNumbers is set. In the open day, it has only Opening and Reassigned.
 	Members []MemberDay
+	// MemberNumbers gives the member of each element of Members, in a cluster with participants. Flows then name indexes
+	// of Members. The last number is OtherMembers: all participants or, for a participant, all other members.
+	MemberNumbers []int
 	// FlowsDigest is the SHA-256 hash of AppendFlows(Flows).
 	FlowsDigest [sha256.Size]byte
 	// HasFlows is false in the open day, and once the ledger has dropped Flows.
@@ -32,12 +45,41 @@ type Day struct {
 	Flows []Flow
 }
 
+// GetMemberNumber returns the member at index of Members.
+func (day *Day) GetMemberNumber(index int) int {
+	if day.MemberNumbers == nil {
+		return index
+	}
+	return day.MemberNumbers[index]
+}
+
+// GetMember returns the element of Members for member, or the zero value if it joined later.
+func (day *Day) GetMember(member int) MemberDay {
+	index := member
+	if day.MemberNumbers != nil {
+		index = slices.Index(day.MemberNumbers, member)
+	}
+	if index < 0 || index >= len(day.Members) {
+		return MemberDay{}
+	}
+	return day.Members[index]
+}
+
 // MemberDay describes the sum of one member's balances during a day, in minor units.
 type MemberDay struct {
 	Opening, Closing int64
 	// Reassigned is the balance of the accounts that votes gave to the member, less those that they took.
 	Reassigned       int64
 	Funded, Defunded Turnover
+}
+
+// Add adds each field of other.
+func (m *MemberDay) Add(other *MemberDay) {
+	m.Opening += other.Opening
+	m.Closing += other.Closing
+	m.Reassigned += other.Reassigned
+	m.Funded.add(other.Funded)
+	m.Defunded.add(other.Defunded)
 }
 
 // GetNetPosition returns what the member received from other members in a closed day, less what it paid them.
@@ -58,9 +100,11 @@ type Turnover struct {
 }
 
 // AddTransfer adds one transfer of a positive amount.
-func (t *Turnover) AddTransfer(amount int64) {
-	low, carry := bits.Add64(t.Low, uint64(amount), 0)
-	t.Count, t.Low, t.High = t.Count+1, low, t.High+carry
+func (t *Turnover) AddTransfer(amount int64) { t.add(Turnover{Count: 1, Low: uint64(amount)}) }
+
+func (t *Turnover) add(other Turnover) {
+	low, carry := bits.Add64(t.Low, other.Low, 0)
+	t.Count, t.Low, t.High = t.Count+other.Count, low, t.High+other.High+carry
 }
 
 // GetAmount returns the sum in minor units.
@@ -106,17 +150,35 @@ func AppendFlows(buffer []byte, flows []Flow) []byte {
 
 // AppendSummary appends the encoding of day without its flows.
 func (day *Day) AppendSummary(buffer []byte) []byte {
-	var closedFlag uint64
+	var flags uint64
 	if day.IsClosed {
-		closedFlag = 1
+		flags = dayIsClosed
+	}
+	if day.MemberNumbers != nil {
+		flags |= dayHasMemberNumbers
 	}
 	buffer = append(buffer, day.FlowsDigest[:]...)
-	buffer = appendVarints(buffer, uint64(day.Date), closedFlag, day.FirstSequence, day.LastSequence, uint64(day.CloseTime), uint64(len(day.Members)))
+	buffer = appendVarints(buffer, uint64(day.Date), flags, day.FirstSequence, day.LastSequence, uint64(day.CloseTime), uint64(len(day.Members)))
 	for _, m := range day.Members {
 		buffer = appendVarints(buffer, uint64(m.Opening), uint64(m.Closing), uint64(m.Reassigned),
 			m.Funded.Count, m.Funded.Low, m.Funded.High, m.Defunded.Count, m.Defunded.Low, m.Defunded.High)
 	}
+	for _, member := range day.MemberNumbers {
+		buffer = appendVarints(buffer, uint64(member))
+	}
 	return buffer
+}
+
+// PeekDayEnd returns LastSequence and CloseTime of a valid result of AppendSummary, in constant time.
+func PeekDayEnd(summary []byte) (lastSequence uint64, closeTime int64) {
+	var fields [5]uint64
+	rest := summary[sha256.Size:]
+	for index := range fields {
+		value, size := cutUvarint(rest)
+		fields[index] = value
+		rest = rest[size:]
+	}
+	return fields[3], int64(fields[4])
 }
 
 // GetDigest returns the SHA-256 hash of AppendSummary, which covers the flows through FlowsDigest.
@@ -144,12 +206,17 @@ func DecodeDay(data []byte) (*Day, error) {
 		return value
 	}
 	takeTurnover := func() Turnover { return Turnover{takeVarint(), takeVarint(), takeVarint()} }
+	date := Date(takeVarint())
+	flags := takeVarint()
 	day := &Day{
-		FlowsDigest: [sha256.Size]byte(data), Date: Date(takeVarint()), IsClosed: takeVarint() == 1,
+		FlowsDigest: [sha256.Size]byte(data), Date: date, IsClosed: flags&dayIsClosed != 0,
 		FirstSequence: takeVarint(), LastSequence: takeVarint(), CloseTime: int64(takeVarint()),
 	}
 	for count := takeVarint(); count > 0 && len(rest) > 0; count-- {
 		day.Members = append(day.Members, MemberDay{int64(takeVarint()), int64(takeVarint()), int64(takeVarint()), takeTurnover(), takeTurnover()})
+	}
+	for flags&dayHasMemberNumbers != 0 && len(day.MemberNumbers) < len(day.Members) {
+		day.MemberNumbers = append(day.MemberNumbers, int(uint16(takeVarint())))
 	}
 	if day.HasFlows = len(rest) > 0; day.HasFlows && sha256.Sum256(rest) != day.FlowsDigest {
 		return nil, ErrMalformed

@@ -97,6 +97,9 @@ const (
 // addition to its genesis accounts, until a vote changes its quota. It bounds the memory that a member can use.
 const MaxOpenedAccounts = 100_000
 
+// MaxParticipantOpenedAccounts replaces MaxOpenedAccounts for a member without a replica.
+const MaxParticipantOpenedAccounts = 1000
+
 // The statuses of an ordered instruction.
 const (
 	StatusSettled  = "settled"
@@ -213,6 +216,8 @@ type Result struct {
 	Repeated Execution
 	Decided  Decided
 	Position MemberPosition
+	// Links has an element for each participant that the instruction concerns.
+	Links [2]Link
 }
 
 // Execution is the position of an instruction, and the time of its block in Unix nanoseconds.
@@ -281,7 +286,8 @@ const (
 // AppendTransferResult is AppendResult for the result of a transfer. It skips the other fields.
 func AppendTransferResult(buffer []byte, result *Result) []byte {
 	extended := appendField(appendTransferFields(buffer, result), tagToday, uint64(result.Today))
-	return finishResult(appendField(extended, tagLastSequence, result.LastSequence), len(buffer))
+	extended = appendField(extended, tagLastSequence, result.LastSequence)
+	return finishResult(result.appendLinks(extended), len(buffer))
 }
 
 func appendTransferFields(buffer []byte, result *Result) []byte {
@@ -319,6 +325,7 @@ func AppendResult(buffer []byte, result Result) []byte {
 	buffer = appendField(buffer, tagVersion1Sequence, result.Version1Sequence)
 	buffer = appendField(buffer, tagAccountStatus, uint64(result.AccountStatus))
 	buffer = result.appendReservationFields(buffer)
+	buffer = result.appendLinks(buffer)
 	if result.Digest != [sha256.Size]byte{} {
 		buffer = append(append(buffer, tagDigest), result.Digest[:]...)
 	}
@@ -408,6 +415,8 @@ func (result *Result) setField(tag byte, value uint64) {
 		result.LastSequence = value
 	case tagVersion1Sequence:
 		result.Version1Sequence = value
+	case tagFirstLink, tagSecondLink:
+		result.Links[tag-tagFirstLink] = Link(value)
 	case tagRepeatedSequence:
 		result.Repeated.Sequence = value
 	case tagRepeatedIndex:

@@ -7,7 +7,7 @@ import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
 const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20, MAX_PROOF_SIZE = 4 << 20;
-const CANCELLATION_TAG = 17, EXPIRY_TAG = 25, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 4096;
+const CANCELLATION_TAG = 17, EXPIRY_TAG = 25, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 15_024;
 const PURPOSES = ["payment", "funding", "defunding", "return"];
 const REASONS = [
   "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",

@@ -175,8 +175,9 @@ func codeDetachedBatch(c *Codec, pointer **Batch) {
 	batch.Encoded = bytes.Clone(batch.Encoded)
 	for index := range batch.Requests {
 		request := &batch.Requests[index]
-		payloadEnd := offset + requestHeaderSize + len(request.Payload)
-		request.Payload = batch.Encoded[offset+requestHeaderSize : payloadEnd : payloadEnd]
+		payloadStart := offset + request.getHeaderSize()
+		payloadEnd := payloadStart + len(request.Payload)
+		request.Payload = batch.Encoded[payloadStart:payloadEnd:payloadEnd]
 		offset += request.Size()
 	}
 }

@@ -14,6 +14,8 @@ type Committee struct {
 	// Base is the last block of the previous epoch, or the genesis block.
 	Base     *Block
 	Verifier signing.Verifier
+	// GenesisParticipants are those of the cluster file, in every epoch.
+	GenesisParticipants []Applicant
 
 	voters, active []MemberID
 }
@@ -33,6 +35,7 @@ func (c *Committee) GetNext(block *Block) *Committee {
 	}
 	next := NewCommittee(c.ClusterID, block.Change.Next, c.Verifier)
 	next.Base = block
+	next.GenesisParticipants = c.GenesisParticipants
 	return next
 }
 

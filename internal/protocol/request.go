@@ -43,6 +43,9 @@ type Request struct {
 	Number uint64
 	// Acknowledged is the number up to which the client needs no further reply.
 	Acknowledged uint64
+	// PublicKey is set exactly if Key is a participant's. Ordering checks the signature under it, and execution checks
+	// that it is in force.
+	PublicKey *signing.PublicKey
 	// InstructionCount is the number of items in Payload.
 	InstructionCount uint16
 	// Payload holds the instructions; see AppendItem.
@@ -82,6 +85,9 @@ func (r *Request) codeContent(c *Codec) {
 	Uint64(c, &r.Session)
 	Uint64(c, &r.Number)
 	Uint64(c, &r.Acknowledged)
+	if r.Key.IsParticipant() {
+		r.codePublicKey(c)
+	}
 	Uint16(c, &r.InstructionCount)
 	c.Bytes(&r.Payload, MaxRequestSize)
 }
@@ -134,9 +140,9 @@ func (r *Request) Validate() error {
 	if r.Kind == RequestGovern && r.InstructionCount != 1 {
 		return fmt.Errorf("governance request has %d instructions, expected 1", r.InstructionCount)
 	}
-	if r.InstructionCount > MaxRequestInstructions || len(r.Payload) > MaxRequestSize {
+	if r.InstructionCount > MaxRequestInstructions || len(r.Payload) > r.Key.GetMaxRequestSize() {
 		return fmt.Errorf("request has %d instructions in %d bytes, expected at most %d in %d",
-			r.InstructionCount, len(r.Payload), MaxRequestInstructions, MaxRequestSize)
+			r.InstructionCount, len(r.Payload), MaxRequestInstructions, r.Key.GetMaxRequestSize())
 	}
 	rest, ok := r.Payload, true
 	for index := uint16(0); index < r.InstructionCount && ok; index++ {
@@ -165,9 +171,9 @@ func (r *Request) ComputeDigest(key KeyID) Hash {
 // Size returns the encoded size in bytes.
 func (r *Request) Size() int {
 	if r.OmitsSignature {
-		return requestHeaderSize + len(r.Payload)
+		return r.getHeaderSize() + len(r.Payload)
 	}
-	return requestHeaderSize + len(r.Payload) + len(r.Signature)
+	return r.getHeaderSize() + len(r.Payload) + len(r.Signature)
 }
 
 // Weight approximates the cost of a request, in bytes of equal cost. Quotas count weight, so that

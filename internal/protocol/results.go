@@ -98,7 +98,7 @@ func decodeResults(sequence Sequence, requests []*Request, results BlockResults)
 
 func (r *ExecutedRequest) decode(data []byte, sequence Sequence) (rest []byte, ok bool) {
 	memberPlusOne, memberSize := binary.Uvarint(data)
-	if memberSize <= 0 || memberPlusOne-1 >= MaxReplicas || r.Request.Kind != RequestExecute {
+	if memberSize <= 0 || memberPlusOne-1 >= MaxMembers || r.Request.Kind != RequestExecute {
 		return nil, false
 	}
 	distance, distanceSize := binary.Uvarint(data[memberSize:])

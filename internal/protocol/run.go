@@ -82,16 +82,17 @@ func (c *Committee) verifyRequests(checks []signing.Check, requests []*Request) 
 		if err := c.checkRun(run); err != nil {
 			return err
 		}
-		last := run[len(run)-1]
-		checks = append(checks, signing.Check{Key: c.ClientKeys[last.Key].PublicKey, Digest: c.getRunStatement(run), Signature: last.Signature})
+		checks = append(checks, c.newRequestCheck(run[len(run)-1], c.getRunStatement(run)))
 	}
 	return c.verifyChecks(checks...)
 }
 
 func (c *Committee) checkRun(run Run) error {
-	switch last := run[len(run)-1]; {
-	case int(last.Key) >= len(c.ClientKeys) || c.ClientKeys[last.Key].IsRetired:
-		return fmt.Errorf("client key %d is retired or not among the %d keys", last.Key, len(c.ClientKeys))
+	last := run[len(run)-1]
+	if err := c.checkKey(last.Key); err != nil {
+		return err
+	}
+	switch {
 	case last.OmitsSignature:
 		return errors.New("the last request has no signature")
 	case len(run) == 1:
@@ -99,7 +100,7 @@ func (c *Committee) checkRun(run Run) error {
 		return fmt.Errorf("%d requests share a signature, which protocol version 1 does not allow", len(run))
 	case run.Weight() > MaxRunWeight:
 		return fmt.Errorf("run has weight %d, expected at most %d", run.Weight(), MaxRunWeight)
-	case slices.ContainsFunc(run, func(request *Request) bool { return request.Key != last.Key }):
+	case slices.ContainsFunc(run, func(request *Request) bool { return !request.hasSameSigner(last) }):
 		return fmt.Errorf("run of key %d has a request of another key", last.Key)
 	}
 	return nil

@@ -43,7 +43,7 @@ type Epoch uint32
 // MemberID numbers a member, and its replica, from 0. It is the same in every epoch and never reused.
 type MemberID uint16
 
-// KeyID is an index into Committee.ClientKeys.
+// KeyID is an index into Committee.ClientKeys or, from FirstParticipantKey on, the key of a participant.
 type KeyID uint16
 
 // View numbers a leader's term. View 0 is the genesis view and has no leader.

@@ -27,7 +27,7 @@ func (s *Session) SetCommittee(now time.Duration, committee *protocol.Committee)
 	if s.closeErr != nil {
 		return
 	}
-	if committee.ClientKeys[s.config.Key].IsRetired {
+	if committee.IsKeyRetired(s.config.Key) {
 		s.failCalls(fmt.Errorf("%w: %w: key %d does not count in epoch %d", ErrClosed, ErrKeyRetired, s.config.Key, committee.Epoch))
 		return
 	}

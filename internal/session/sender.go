@@ -272,7 +272,8 @@ func (s *Session) canSendNextCall() bool {
 func (s *Session) takeCalls(now time.Duration) []*Call {
 	t := &s.sender
 	first := t.sentCount
-	for size := 0; size < submitSize && t.sentCount-first < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
+	sizeLimit := min(submitSize, s.config.Key.GetMaxRequestSize())
+	for size := 0; size < sizeLimit && t.sentCount-first < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
 		if t.sentCount == s.signedCount {
 			s.numberNextCall(now)
 		} else {

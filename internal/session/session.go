@@ -40,6 +40,8 @@ type Config struct {
 	Signer    signing.Signer
 	// Stream identifies the session on its connections.
 	Stream uint32
+	// PublicKey is that of Signer if Key is a participant's, and otherwise nil.
+	PublicKey *signing.PublicKey
 	// Origin is the preferred origin.
 	Origin protocol.MemberID
 	// Fence closes the key's earlier sessions.
@@ -279,6 +281,7 @@ func (s *Session) numberNextCall(now time.Duration) {
 		s.prepareRegistration(now, request)
 	}
 	request.Key, request.Session = s.config.Key, s.number
+	request.PublicKey = s.config.PublicKey
 	request.Digest = request.ComputeDigest(request.Key)
 	call.signedAt, call.firstReplyAt = now, Never
 	s.signedCount++
@@ -308,7 +311,7 @@ func (s *Session) Close() {
 		return
 	}
 	if s.isOpen && s.sender.hasOrigin {
-		request := &protocol.Request{Key: s.config.Key, Kind: protocol.RequestClose, Session: s.number}
+		request := &protocol.Request{Key: s.config.Key, PublicKey: s.config.PublicKey, Kind: protocol.RequestClose, Session: s.number}
 		request.Digest = request.ComputeDigest(request.Key)
 		s.sendSubmit(s.sender.origin, []*protocol.Request{request})
 	}

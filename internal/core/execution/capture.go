@@ -46,10 +46,8 @@ func (e *Executor) Capture() *Capture {
 	e.baselineNumber++
 	capture := &Capture{executor: e, state: e.state, number: e.baselineNumber}
 	capture.err = e.recordFailure(callApplication("Capture", func() { capture.application = e.application.Capture() }))
-	capture.state.keys = slices.Clone(e.state.keys)
-	for index := range capture.state.keys {
-		capture.state.keys[index].sessions = slices.Clone(e.state.keys[index].sessions)
-	}
+	capture.state.keys = cloneKeys(e.state.keys)
+	capture.state.participantKeys.keys = cloneKeys(e.state.participantKeys.keys)
 	return capture
 }
 

@@ -48,6 +48,11 @@ func (s stateEncoding) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &s.instructionCount)
 	c.Fixed(s.resultChain[:])
 	protocol.ListFunc(c, &s.keys, math.MaxUint16+1, func(key *keyState) { key.code(c, s.version) })
+	// Only a state with participants has their section.
+	if s.version >= protocol.Version5 && (len(s.participantKeys.keys) > 0 || c.HasInput()) {
+		s.governance.CodeParticipants(c)
+		s.participantKeys.code(c, s.governance.GetParticipants())
+	}
 	if c.IsDecoding() && (s.version != s.committee.Version || len(s.keys) != len(s.committee.ClientKeys)) {
 		c.Fail("snapshot has version %d and %d client keys, expected version %d and %d keys",
 			s.version, len(s.keys), s.committee.Version, len(s.committee.ClientKeys))

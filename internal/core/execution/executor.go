@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/governance"
@@ -24,6 +25,9 @@ type Executor struct {
 	// baselineNumber counts the calls of LoadGenesis, Capture and Restore, each of which sets a baseline.
 	baselineNumber uint64
 	hashes         hashCache
+
+	// participants is that of state after the last block.
+	participants atomic.Pointer[protocol.Participants]
 
 	failureMutex sync.Mutex
 	failure      Failure
@@ -44,6 +48,7 @@ type state struct {
 	instructionCount uint64
 	resultChain      protocol.Hash
 	keys             []keyState
+	participantKeys  participantKeys
 	governance       governance.State
 }
 
@@ -61,7 +66,11 @@ func (e *Executor) LoadGenesis() error {
 	if err := e.application.LoadGenesis(); err != nil {
 		return err
 	}
-	return e.beginEpoch(e.genesis)
+	defer e.publishParticipants()
+	if err := e.beginEpoch(e.genesis); err != nil {
+		return err
+	}
+	return e.admitGenesisParticipants()
 }
 
 // InstructionCount returns the number of instructions executed since genesis.
@@ -96,16 +105,25 @@ func (e *Executor) Execute(block *protocol.FullBlock) (protocol.BlockResults, []
 	if next := e.state.committee.GetNext(block.Block); next != e.state.committee {
 		_ = e.beginEpoch(next) // The failure is recorded.
 	}
+	e.publishParticipants()
 	return results, replies
 }
 
 // executeRequest completes reply, and reports whether the application executed converted, its form of request.
 func (e *Executor) executeRequest(request *protocol.Request, converted *application.Request, reply *protocol.Reply) bool {
+	defer e.state.participantKeys.closeReplacedSessions()
+	if request.Key.IsParticipant() {
+		return e.executeParticipantRequest(request, converted, reply)
+	}
 	if int(request.Key) >= len(e.state.keys) || e.state.committee.ClientKeys[request.Key].IsRetired {
 		reply.Status = protocol.ReplySessionClosed
 		return false
 	}
-	key := &e.state.keys[request.Key]
+	return e.executeInSession(&e.state.keys[request.Key], request, converted, reply)
+}
+
+// executeInSession is executeRequest for a key that is in force.
+func (e *Executor) executeInSession(key *keyState, request *protocol.Request, converted *application.Request, reply *protocol.Reply) bool {
 	sessionIndex, isOpen := key.findSession(request.Session)
 	switch {
 	case request.Kind == protocol.RequestOpen || request.Kind == protocol.RequestFence:
@@ -123,7 +141,9 @@ func (e *Executor) executeRequest(request *protocol.Request, converted *applicat
 		executed := e.writer.getOutcome(request)
 		executed.fillReply(reply, e.executeInstructions(key, request, converted))
 		key.completeRequest(&key.sessions[sessionIndex], request.Acknowledged, executed, reply.Results)
-		e.state.trimCache(key)
+		if !request.Key.IsParticipant() {
+			e.state.trimCache(key)
+		}
 		return request.InstructionCount > 0 && request.Kind == protocol.RequestExecute
 	}
 	return false
@@ -136,7 +156,7 @@ func (e *Executor) openSession(key *keyState, request *protocol.Request, reply *
 		if request.Kind == protocol.RequestFence {
 			key.removeSessions(0, len(key.sessions))
 		}
-		key.addSession(request.Session, e.writer.getOutcome(request))
+		key.addSession(request.Session, e.writer.getOutcome(request), getSessionLimit(request.Key))
 	}
 	index, isOpen := key.findSession(request.Session)
 	if !isOpen || key.sessions[index].registration.digest != request.Digest {
@@ -168,6 +188,6 @@ func (e *Executor) getContext(key protocol.KeyID) application.Context {
 	committee := e.state.committee
 	return application.Context{
 		Sequence: uint64(e.state.sequence), Time: e.state.time.ToTime(), Version: int(committee.Version),
-		Member: int(committee.ClientKeys[key].Member), Key: int(key),
+		Member: int(committee.GetKeyOwner(key)), Key: int(key),
 	}
 }

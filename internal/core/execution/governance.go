@@ -13,7 +13,7 @@ import (
 func (e *Executor) GetCandidates() *governance.Candidates { return e.state.governance.GetCandidates() }
 
 func (e *Executor) getGovernanceContext() governance.Context {
-	return governance.Context{Committee: e.state.committee, Time: e.state.time, Motions: motions{e}}
+	return governance.Context{Committee: e.state.committee, Time: e.state.time, Motions: motions{e}, UpdateParticipants: e.getParticipantUpdater()}
 }
 
 // executeAction returns the results of a protocol.RequestGovern.

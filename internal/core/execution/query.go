@@ -22,7 +22,8 @@ func (e *Executor) Query(key protocol.KeyID, query []byte) (answer []byte, seque
 	switch committee := e.state.committee; {
 	case committee == nil:
 		return nil, 0, errStateNotLoaded
-	case int(key) >= len(committee.ClientKeys) || committee.ClientKeys[key].IsRetired:
+	case key.IsParticipant() && int(key-protocol.FirstParticipantKey) >= len(e.state.participantKeys.keys),
+		!key.IsParticipant() && (int(key) >= len(committee.ClientKeys) || committee.ClientKeys[key].IsRetired):
 		return nil, 0, fmt.Errorf("client key %d is retired or unknown", key)
 	}
 	failure := callApplication("Query", func() { answer, err = querier.Query(e.getContext(key), query) })

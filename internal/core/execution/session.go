@@ -73,8 +73,15 @@ func (k *keyState) findSession(number uint64) (index int, isOpen bool) {
 	return low, low < len(k.sessions) && k.sessions[low].number == number
 }
 
-func (k *keyState) addSession(number uint64, registration outcome) {
-	if len(k.sessions) == MaxSessionsPerKey {
+func getSessionLimit(key protocol.KeyID) int {
+	if key.IsParticipant() {
+		return MaxSessionsPerParticipantKey
+	}
+	return MaxSessionsPerKey
+}
+
+func (k *keyState) addSession(number uint64, registration outcome, sessionLimit int) {
+	if len(k.sessions) == sessionLimit {
 		oldest := 0
 		for index := range k.sessions {
 			if k.sessions[index].lastUse < k.sessions[oldest].lastUse {
@@ -145,7 +152,7 @@ func (s *session) repeatReply(request *protocol.Request, predecessor protocol.Ke
 	reply.Status = protocol.ReplyOutcomeUnknown
 	if first := s.getFirstCachedNumber(); request.Number >= first {
 		index := int(request.Number - first)
-		if cached := s.cache.getOutcome(index); cached.digest == request.Digest || cached.digest == request.ComputeDigest(predecessor) {
+		if cached := s.cache.getOutcome(index); cached.digest == request.Digest || !request.Key.IsParticipant() && cached.digest == request.ComputeDigest(predecessor) {
 			cached.fillReply(reply, s.cache.getResults(index))
 		}
 	}

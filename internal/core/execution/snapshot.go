@@ -34,6 +34,7 @@ func (e *Executor) Restore(chunks []protocol.ChunkRef, reader ChunkReader) error
 		return fmt.Errorf("restore application: %w", err)
 	}
 	e.state = restored
+	e.publishParticipants()
 	e.hashes.setChunks(e.baselineNumber, slices.Clone(applicationChunks))
 	return nil
 }

@@ -52,7 +52,9 @@ func (e *Executor) executeWindow(requests []*protocol.Request, replies []protoco
 	for index, request := range requests {
 		converted := &w.requests[index]
 		w.addRequest(converted, request)
-		if request.Kind == protocol.RequestExecute && request.InstructionCount > 0 && int(request.Key) < len(e.state.keys) {
+		// An earlier request of the window may admit a participant.
+		hasOwner := request.Key.IsParticipant() || int(request.Key) < len(e.state.keys)
+		if request.Kind == protocol.RequestExecute && request.InstructionCount > 0 && hasOwner {
 			converted.Context = e.getContext(request.Key)
 			w.executable = append(w.executable, converted)
 		}
@@ -98,7 +100,8 @@ func (w *window) addRequest(converted *application.Request, request *protocol.Re
 		shortestSize += size + (bits.Len(uint(size|1))+6)/7
 	}
 	*converted = application.Request{Session: request.Session, Instructions: instructions, Digest: request.Digest}
-	if shortestSize == len(request.Payload) {
+	// The header of a participant's request is longer than an application expects.
+	if shortestSize == len(request.Payload) && !request.Key.IsParticipant() {
 		start = len(w.headers)
 		w.headers = request.AppendHeader(w.headers)
 		converted.Header = slices.Clip(w.headers[start:])

@@ -47,6 +47,7 @@ func (a *Action) Code(c *protocol.Codec) {
 	c.Fixed(a.Proposal[:])
 	c.Bool(&a.IsWithdrawal)
 	protocol.ListFunc(c, &a.Signatures, 2+maxClientKeyCount, func(signature *protocol.Signature) { c.Fixed(signature[:]) })
+	a.Change.codeTrailingApplicants(c)
 }
 
 // Slot names the request that carries an action. It executes once, so a signed action cannot be replayed.
@@ -70,11 +71,12 @@ func (a *Action) Sign(committee *protocol.Committee, slot Slot, signers ...signi
 	}
 }
 
-func (a *Action) isAuthorized(committee *protocol.Committee, slot Slot) bool {
+// isAuthorized checks the signatures of authority, the replica key of the member of slot, and of a rotation's new keys.
+func (a *Action) isAuthorized(committee *protocol.Committee, authority signing.PublicKey, slot Slot) bool {
 	if len(a.Signatures) == 0 {
 		return false
 	}
-	own := signing.Check{Key: committee.Members[committee.ClientKeys[slot.Key].Member].ReplicaKey, Digest: a.getStatement(committee, slot), Signature: a.Signatures[0]}
+	own := signing.Check{Key: authority, Digest: a.getStatement(committee, slot), Signature: a.Signatures[0]}
 	if a.Change != nil && a.Change.Kind == KindRotate {
 		checks := a.listNewKeyChecks(own.Digest)
 		return checks != nil && committee.Verifier.Verify(append(checks, own)...)
@@ -125,7 +127,7 @@ var refusalMessages = map[Refusal]string{
 	RefusalRateLimit:       "the member sends proposals and approvals too quickly",
 	RefusalNotVoter:        "only voters propose and approve",
 	RefusalInvalid:         "the change is not valid in the current state",
-	RefusalProposalLimit:   fmt.Sprintf("the member has %d open proposals; withdraw one", maxOpenProposals),
+	RefusalProposalLimit:   fmt.Sprintf("the member has %d open proposals, or %d that admit participants; withdraw one", maxOpenProposals, maxOpenAdmissions),
 	RefusalUnknownProposal: "the proposal does not exist, has expired or was closed by a decision on its subject",
 	RefusalUnprovenKeys:    "the proposal does not prove that one holder has all of its new keys",
 	RefusalOutOfOrder:      "a later action of the member has executed",

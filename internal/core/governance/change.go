@@ -32,6 +32,9 @@ const (
 	KindRotate
 	// KindAnnounce gives Member the addresses of Entry. Member decides it alone.
 	KindAnnounce
+	// KindAddParticipants admits Applicants, from version 5 on. KindRemove, KindSuspend, KindReplaceKeys and KindRotate
+	// also apply to a participant.
+	KindAddParticipants
 )
 
 // Limits of a Change.
@@ -51,6 +54,8 @@ type Change struct {
 	Words      []string
 	// Evidence may back the change. Its reviewers verify it, since that takes the keys of past epochs.
 	Evidence *protocol.Equivocation
+	// Applicants is coded by codeApplicants.
+	Applicants []protocol.Applicant
 }
 
 // Code implements protocol.Codable.
@@ -69,7 +74,11 @@ func (h *Change) NeedsVote() bool { return h.Kind != KindRotate && h.Kind != Kin
 // NeedsKeyProofs reports whether a proposal of the change must carry the signature of
 // protocol.GetPossessionStatement by each of ListNewKeys.
 func (h *Change) NeedsKeyProofs(version protocol.Version) bool {
-	return version >= protocol.Version3 && (h.Kind == KindAdd || h.Kind == KindAddObserver || h.Kind == KindReplace || h.Kind == KindReplaceKeys)
+	return version >= protocol.Version3 && (h.admitsReplica() || h.Kind == KindReplaceKeys)
+}
+
+func (h *Change) admitsReplica() bool {
+	return h.Kind == KindAdd || h.Kind == KindAddObserver || h.Kind == KindReplace
 }
 
 // ListNewKeys returns the replica key of Entry, and then ClientKeys.

@@ -44,7 +44,7 @@ func (s *State) BeginEpoch(context Context, previous *protocol.Committee) {
 		case proposal.replacement != nil && committee.IsVoter(proposal.Member) && !committee.IsActive(proposal.replacement.leaver):
 			proposal.Stage = StageDone // The KindReplace that it has superseded has the same candidate.
 		case !proposal.NeedsVote() && committee.Members[proposal.Member].ReplicaKey != previous.Members[proposal.Member].ReplicaKey,
-			proposal.isSuperseded, proposal.validate(context) != nil:
+			proposal.isSuperseded, s.validateProposal(context, proposal) != nil:
 			proposal.Stage = StageFailed
 		}
 	}
@@ -67,7 +67,7 @@ func (s *State) completeStep(previous *protocol.Committee, digest protocol.Hash)
 		}
 		advanced := proposal.clone()
 		advanced.Stage, s.proposals[index] = StageDone, advanced
-		if proposal.Stage == StageDecided && (proposal.Kind == KindAdd || proposal.Kind == KindReplace || proposal.Kind == KindAddObserver) {
+		if proposal.Stage == StageDecided && proposal.admitsReplica() {
 			if advanced.Joiner = protocol.MemberID(previous.MemberCount()); proposal.Kind != KindAddObserver {
 				advanced.Stage = StageJoining
 			}

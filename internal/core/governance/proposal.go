@@ -43,7 +43,7 @@ type Proposal struct {
 	Approvers []protocol.MemberID
 	ExpiresAt protocol.Timestamp
 	Stage     Stage
-	// Joiner is the number of the member that the change has admitted, or 0.
+	// Joiner is the number of the first member that the change has admitted, or 0.
 	Joiner protocol.MemberID
 	// IsShared is set once another member has proposed the same change. Proposer can then no longer cancel it.
 	IsShared bool
@@ -66,6 +66,7 @@ func (p *Proposal) Code(c *protocol.Codec) {
 	protocol.Uint8(c, &p.Stage)
 	protocol.Uint16(c, &p.Joiner)
 	c.Bool(&p.IsShared)
+	p.codeApplicants(c)
 }
 
 func (p *Proposal) clone() *Proposal {
@@ -150,9 +151,16 @@ var (
 	addressPattern = regexp.MustCompile(`^([A-Za-z0-9_.-]+|\[[A-Za-z0-9:.%]+\]):[0-9]{1,5}$`)
 )
 
+func validateName(name string) error {
+	if !namePattern.MatchString(name) || !utf8.ValidString(name) {
+		return fmt.Errorf("name is %q, expected text without control characters", name)
+	}
+	return nil
+}
+
 func (h *Change) admitObserver(next *protocol.Configuration) error {
-	if !namePattern.MatchString(h.Entry.Name) || !utf8.ValidString(h.Entry.Name) {
-		return fmt.Errorf("name is %q, expected text without control characters", h.Entry.Name)
+	if err := validateName(h.Entry.Name); err != nil {
+		return err
 	}
 	joiner := protocol.MemberID(len(next.Members))
 	next.Members = append(next.Members, protocol.Member{Role: protocol.RoleObserver, Name: h.Entry.Name})

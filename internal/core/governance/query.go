@@ -19,6 +19,7 @@ type Query struct {
 func (q *Query) Code(c *protocol.Codec) {
 	protocol.Optional(c, &q.Change)
 	c.Fixed(q.Proposal[:])
+	q.Change.codeTrailingApplicants(c)
 }
 
 // Review is a proposal with what only the replicated state can say about it.
@@ -47,20 +48,20 @@ func (r *Reviews) Code(c *protocol.Codec) {
 func (s *State) AnswerQuery(context Context, member protocol.MemberID, query *Query) (reviews Reviews) {
 	if query.Change != nil {
 		if first := s.findDecision(context, query.Change); first != nil {
-			return Reviews{newReview(context, first, false)}
+			return Reviews{s.newReview(context, first, false)}
 		}
-		return Reviews{newReview(context, &Proposal{Change: *query.Change, Proposer: member, replacement: s.findReplacement(context, query.Change)}, true)}
+		return Reviews{s.newReview(context, &Proposal{Change: *query.Change, Proposer: member, replacement: s.findReplacement(context, query.Change)}, true)}
 	}
 	for _, proposal := range s.proposals {
 		if isNamed := query.Proposal == proposal.ID; isNamed || query.Proposal == (ProposalID{}) {
 			// Execution waits for a query, so a listing builds no candidates.
-			reviews = append(reviews, newReview(context, proposal, isNamed))
+			reviews = append(reviews, s.newReview(context, proposal, isNamed))
 		}
 	}
 	return reviews
 }
 
-func newReview(context Context, proposal *Proposal, buildsCandidate bool) Review {
+func (s *State) newReview(context Context, proposal *Proposal, buildsCandidate bool) Review {
 	review := Review{Proposal: *proposal}
 	if proposal.replacement != nil {
 		review.MotionDescription = fmt.Sprintf("That completes a replacement, so member %d is removed.", proposal.replacement.leaver)
@@ -73,7 +74,7 @@ func newReview(context Context, proposal *Proposal, buildsCandidate bool) Review
 	case proposal.Kind == KindMotion && len(proposal.Words) > 0:
 		review.MotionDescription, err = context.Motions.DescribeMotion(proposal.Proposer, proposal.Words)
 	case buildsCandidate:
-		err = proposal.validate(context)
+		err = s.validateProposal(context, proposal)
 	}
 	if err != nil {
 		review.MotionDescription, review.Problem = "", err.Error()

@@ -39,9 +39,14 @@ type Context struct {
 	Committee *protocol.Committee
 	Time      protocol.Timestamp
 	Motions   Motions
+	// UpdateParticipants receives the indexes first to end-1 of State.GetParticipants after they have changed. It is nil
+	// if the application takes no participants.
+	UpdateParticipants func(first, end int)
 }
 
 func (c Context) hasVersion3() bool { return c.Committee.Version >= protocol.Version3 }
+
+func (c Context) hasVersion5() bool { return c.Committee.Version >= protocol.Version5 }
 
 func (c Context) hasVersion4() bool { return c.Committee.Version >= protocol.Version4 }
 
@@ -53,6 +58,9 @@ type State struct {
 	// actionOrder and expiredReplacements are empty before version 4.
 	actionOrder         actionOrder
 	expiredReplacements []*replacement
+	// participants is nil before the first one. participantBudgets has the same indexes, and may be shorter.
+	participants       *protocol.Participants
+	participantBudgets []budget
 	// candidates follows from the proposals and the committee. It is nil if there is none.
 	candidates *Candidates
 }
@@ -62,6 +70,12 @@ type Candidates []*protocol.Candidate
 
 // budget holds the times at which a member's token buckets are full again.
 type budget struct{ actions, ownChanges protocol.Timestamp }
+
+// Code implements protocol.Codable.
+func (b *budget) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &b.actions)
+	protocol.Uint64(c, &b.ownChanges)
+}
 
 // takeToken reports whether the bucket that is full at fullAt has a token at now, and takes it.
 func takeToken(fullAt *protocol.Timestamp, now protocol.Timestamp, interval time.Duration, burst int) bool {
@@ -73,7 +87,7 @@ func takeToken(fullAt *protocol.Timestamp, now protocol.Timestamp, interval time
 	return true
 }
 
-// Code codes the state of the epoch of committee.
+// Code codes the state of the epoch of committee, apart from what CodeParticipants does.
 func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
 	protocol.ListFunc(c, &s.proposals, 1<<20, func(proposal **Proposal) {
 		if protocol.Pointer(c, proposal); committee.Version >= protocol.Version3 {
@@ -83,10 +97,7 @@ func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
 			protocol.Optional(c, &(*proposal).replacement)
 		}
 	})
-	protocol.ListFunc(c, &s.budgets, protocol.MaxReplicas, func(b *budget) {
-		protocol.Uint64(c, &b.actions)
-		protocol.Uint64(c, &b.ownChanges)
-	})
+	protocol.List(c, &s.budgets, protocol.MaxReplicas)
 	if committee.Version >= protocol.Version4 {
 		s.actionOrder.Code(c)
 		protocol.PointerList(c, &s.expiredReplacements, protocol.MaxReplicas)
@@ -159,16 +170,20 @@ func (s *State) takeActionTokens(context Context, member protocol.MemberID, coun
 func (s *State) ExecuteRequest(context Context, request *protocol.Request) Result {
 	var action Action
 	instruction, _, _ := protocol.CutItem(request.Payload)
-	member, isMalformed, tokenCount := context.Committee.ClientKeys[request.Key].Member, protocol.Decode(instruction, &action) != nil, 1
+	isMalformed := protocol.Decode(instruction, &action) != nil || !context.hasVersion5() && action.Change.countApplicants() > 0
+	if request.Key.IsParticipant() {
+		return s.executeRotation(context, request, &action, isMalformed)
+	}
+	member, tokenCount := context.Committee.ClientKeys[request.Key].Member, 1
 	if context.hasVersion3() && !isMalformed {
-		tokenCount = max(1, len(action.Signatures))
+		tokenCount = max(1, len(action.Signatures)) + action.Change.countApplicants()/applicantsPerToken
 	}
 	switch {
 	case !s.takeActionTokens(context, member, tokenCount):
 		return Result{Refusal: RefusalRateLimit}
 	case isMalformed:
 		return Result{Refusal: RefusalMalformed}
-	case !action.isAuthorized(context.Committee, Slot{request.Key, request.Session, request.Number}):
+	case !action.isAuthorized(context.Committee, context.Committee.Members[member].ReplicaKey, Slot{request.Key, request.Session, request.Number}):
 		return Result{Refusal: RefusalUnauthorized}
 	case context.hasVersion4() && !s.actionOrder.raiseSession(request.Key, request.Session):
 		return Result{Refusal: RefusalOutOfOrder}
@@ -215,9 +230,9 @@ func (s *State) addProposal(context Context, added *Proposal) Result {
 	switch {
 	case !added.NeedsVote() && added.Member != added.Proposer:
 		return Result{Refusal: RefusalUnauthorized}
-	case added.validate(context) != nil || s.findProposal(added.ID) >= 0:
+	case s.validateProposal(context, added) != nil || s.findProposal(added.ID) >= 0:
 		return Result{Refusal: RefusalInvalid}
-	case added.NeedsVote() && openCount >= maxOpenProposals:
+	case added.NeedsVote() && openCount >= maxOpenProposals, added.Kind == KindAddParticipants && s.countOpenAdmissions(added.Proposer) >= maxOpenAdmissions:
 		return Result{Refusal: RefusalProposalLimit}
 	case !added.NeedsVote() && !takeToken(&s.budgets[added.Proposer].ownChanges, context.Time, ownChangeInterval, ownChangeBurst):
 		return Result{Refusal: RefusalOwnChangeLimit}
@@ -228,7 +243,7 @@ func (s *State) addProposal(context Context, added *Proposal) Result {
 
 func (h *Change) hasSameEffect(other *Change) bool {
 	return h.Kind == other.Kind && h.Member == other.Member && h.Entry == other.Entry &&
-		slices.Equal(h.ClientKeys, other.ClientKeys) && slices.Equal(h.Words, other.Words)
+		slices.Equal(h.ClientKeys, other.ClientKeys) && slices.Equal(h.Words, other.Words) && slices.Equal(h.Applicants, other.Applicants)
 }
 
 func (h *Change) equals(other *Change) bool {
@@ -262,8 +277,12 @@ func (s *State) setApproval(context Context, member protocol.MemberID, id Propos
 	return Result{Proposal: id}
 }
 
-func (p *Proposal) validate(context Context) (err error) {
+func (s *State) validateProposal(context Context, p *Proposal) (err error) {
 	switch {
+	case p.concernsParticipants(context.Committee):
+		err = s.validateParticipantChange(context, &p.Change)
+	case p.Stage != StageJoining && p.admitsReplica() && len(context.Committee.GenesisParticipants) > 0:
+		err = errors.New("the participants of genesis have the numbers after the replicas, so this cluster admits no further replica")
 	case p.Kind != KindMotion:
 		_, err = p.NewCandidate(&context.Committee.Configuration)
 	case len(p.Words) == 0:
@@ -279,9 +298,12 @@ func (s *State) countApprovals(context Context, p *Proposal) {
 	switch {
 	case p.NeedsVote() && len(p.Approvers) < context.Committee.Quorum():
 		return
-	case p.validate(context) != nil:
+	case s.validateProposal(context, p) != nil:
 		p.Stage = StageFailed
 		return
+	case p.concernsParticipants(context.Committee):
+		p.Joiner = s.applyParticipantChange(context, &p.Change)
+		p.Stage = StageDone
 	case p.Kind == KindMotion:
 		context.Motions.ApplyMotion(p.Proposer, p.Words)
 		p.Stage = StageDone

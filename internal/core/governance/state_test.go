@@ -35,7 +35,9 @@ func newFixtureWithVoters(t *testing.T, voterCount protocol.MemberID) *fixture {
 	for member := range voterCount {
 		replicaKeys, clientKeys = append(replicaKeys, f.newKey()), append(clientKeys, protocol.ClientKey{Member: member, PublicKey: f.newKey()})
 	}
-	f.context = Context{protocol.NewCommittee(protocol.Hash{1}, protocol.NewGenesisConfiguration(replicaKeys, clientKeys), signing.NewVerifier()), 1, f}
+	f.context = Context{
+		Committee: protocol.NewCommittee(protocol.Hash{1}, protocol.NewGenesisConfiguration(replicaKeys, clientKeys), signing.NewVerifier()), Time: 1, Motions: f,
+	}
 	return f
 }
 
@@ -50,7 +52,12 @@ func (f *fixture) ApplyMotion(protocol.MemberID, []string) { f.appliedCount++ }
 
 func (*fixture) GetMotionSubject(words []string) string { return words[0] }
 
-func (f *fixture) Code(c *protocol.Codec) { f.state.Code(c, f.context.Committee) }
+func (f *fixture) Code(c *protocol.Codec) {
+	f.state.Code(c, f.context.Committee)
+	if f.state.participants != nil || c.HasInput() {
+		f.state.CodeParticipants(c)
+	}
+}
 
 func (f *fixture) newKey() signing.PublicKey {
 	key := signing.NewPrivateKey([32]byte{byte(len(f.keys)), byte(len(f.keys) >> 8)})

@@ -27,6 +27,8 @@ func (p *Proposal) listSubjects(context Context) (subjects []subject) {
 		return append(subjects, subject{kind: p.Kind, name: context.Motions.GetMotionSubject(p.Words)})
 	case KindParameter:
 		return append(subjects, subject{kind: p.Kind, name: p.Words[0]})
+	case KindAddParticipants:
+		return append(subjects, subject{kind: KindAdd, name: string(p.Applicants[0].Keys.Authority[:])})
 	case KindAdd, KindAddObserver:
 		return append(subjects, subject{kind: KindAdd, name: string(p.Entry.ReplicaKey[:])})
 	default:

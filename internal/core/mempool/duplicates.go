@@ -94,7 +94,7 @@ func (l *Lanes) chargeHolds() {
 }
 
 func (l *Lanes) getHold(run protocol.Run) *hold {
-	return &l.requestIndex.holds[l.committee.ClientKeys[run[0].Key].Member]
+	return &l.requestIndex.holds[l.committee.GetQuotaIndex(run[0].Key)]
 }
 
 // refundHoldTime takes a run that another batch has delivered, and refunds its time at half of an equal share of the

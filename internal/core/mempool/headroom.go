@@ -65,7 +65,7 @@ type laneRate struct{ bytes, mean float64 }
 func newHeadroom(runtime environment.Runtime, committee *protocol.Committee, self protocol.MemberID) headroom {
 	return headroom{
 		runtime: runtime, committee: committee, self: self, measuredAt: runtime.Now(), lowestShare: 1,
-		lanes: make([]laneRate, committee.MemberCount()), memberPaidUntil: make([]time.Duration, committee.MemberCount()),
+		lanes: make([]laneRate, committee.MemberCount()), memberPaidUntil: make([]time.Duration, committee.QuotaCount()),
 	}
 }
 
@@ -159,12 +159,12 @@ func (h *headroom) endPeriod(share float64) {
 
 // isExhausted reports whether more has been admitted than the limit allows, and of member more than an equal share. So a
 // light member does not wait behind those that use up the limit.
-func (h *headroom) isExhausted(member protocol.MemberID) bool {
+func (h *headroom) isExhausted(member int) bool {
 	now := h.runtime.Now()
 	return h.bytesPerSecond > 0 && h.paidUntil > now+h.committee.StatusInterval && h.memberPaidUntil[member] > now
 }
 
-func (h *headroom) recordAdmission(member protocol.MemberID, request *protocol.Request) {
+func (h *headroom) recordAdmission(member int, request *protocol.Request) {
 	if h.bytesPerSecond > 0 {
 		now, cost := h.runtime.Now(), time.Duration(float64(request.Size())/h.bytesPerSecond*float64(time.Second))
 		h.paidUntil = max(h.paidUntil, now) + cost

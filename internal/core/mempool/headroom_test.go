@@ -31,7 +31,7 @@ func measureAdmission(bytesPerSecond, secondCount int, share float64, isPeerBehi
 		clock.now += time.Second / ticksPerSecond
 		h.updateLimit(selectShare(isPeerBehind(tick/ticksPerSecond), share))
 		for index := range requestsPerTick {
-			if member := protocol.MemberID(index % 2); !h.isExhausted(member) {
+			if member := index % 2; !h.isExhausted(member) {
 				h.recordAdmission(member, request)
 				h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())})
 				fractions[tick/ticksPerSecond] += 1.0 / ticksPerSecond / requestsPerTick

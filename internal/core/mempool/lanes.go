@@ -54,7 +54,7 @@ func NewLanes(runtime environment.Runtime, table *peers.Table, verifier *peers.V
 	return &Lanes{
 		runtime: runtime, committee: table.Committee(), peers: table, timing: table.Timing(), verifier: verifier, tuning: tuning,
 		lanes: make([]lane, table.Committee().MemberCount()), receivers: make([]receiver, table.Committee().MemberCount()),
-		requestIndex: requestIndex{entries: map[requestID]*indexEntry{}, holds: make([]hold, table.Committee().MemberCount())},
+		requestIndex: requestIndex{entries: map[requestID]*indexEntry{}, holds: make([]hold, table.Committee().QuotaCount())},
 	}
 }
 

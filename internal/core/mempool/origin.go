@@ -68,7 +68,7 @@ func (b sealedBatch) getRequestWeight() int { return int(b.Weight) - protocol.Em
 func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Availability, disseminator *Disseminator) *Origin {
 	return &Origin{
 		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
-		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.MemberCount()),
+		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.QuotaCount()),
 		headroom: newHeadroom(runtime, identity.Committee, identity.Self),
 	}
 }
@@ -85,7 +85,7 @@ func (o *Origin) InheritRequests(previous *Origin) {
 
 // queueRequest drops a request whose key has been retired since it was checked.
 func (o *Origin) queueRequest(request *protocol.Request) {
-	if !o.identity.Committee.ClientKeys[request.Key].IsRetired {
+	if !o.identity.Committee.IsKeyRetired(request.Key) {
 		o.queued = append(o.queued, request)
 		o.countRequest(request, 1)
 	}
@@ -106,7 +106,7 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 		}
 		// A member may hold a multiple of the free quota, so flooding members never use all of it. One with
 		// nothing pending is admitted regardless, within what receivers keep.
-		member := o.getMember(run[0])
+		member := o.getQuotaIndex(run[0])
 		held, total := o.memberWeights[member], o.weight+run.Weight()
 		exceedsQuota := total > o.timing.GetOwnLaneWeight()*3/2 && o.weight > 0 || held > 0 && held+run.Weight() > o.getQuotaFactor(member)*(quota-total)
 		if isCongested || isHeld || exceedsQuota || o.headroom.isExhausted(member) {
@@ -123,9 +123,9 @@ func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 }
 
 // getQuotaFactor returns the multiple of the free quota that member may hold. Other members use this lane only while their own fails.
-func (o *Origin) getQuotaFactor(member protocol.MemberID) int {
+func (o *Origin) getQuotaFactor(member int) int {
 	const ownFactor, otherFactor = 6, 2
-	if member == o.identity.Self {
+	if member == int(o.identity.Self) {
 		return ownFactor
 	}
 	return otherFactor
@@ -141,13 +141,13 @@ func (o *Origin) isCongested() bool {
 	return o.deliveredCount < len(o.unordered) && o.runtime.Now()-o.unordered[o.deliveredCount].receivedAt > o.getDeliveryTarget()
 }
 
-func (o *Origin) getMember(request *protocol.Request) protocol.MemberID {
-	return o.identity.Committee.ClientKeys[request.Key].Member
+func (o *Origin) getQuotaIndex(request *protocol.Request) int {
+	return o.identity.Committee.GetQuotaIndex(request.Key)
 }
 
 func (o *Origin) countRequest(request *protocol.Request, sign int) {
 	o.weight += sign * request.Weight()
-	o.memberWeights[o.getMember(request)] += sign * request.Weight()
+	o.memberWeights[o.getQuotaIndex(request)] += sign * request.Weight()
 }
 
 // getUnorderedLimit returns the number of its unordered batches from which an origin seals only full

@@ -133,15 +133,19 @@ func describeDay(day *payment.Day, currency payment.Currency) Day {
 		member := Member{
 			OpeningBalance: currency.FormatAmount(m.Opening), ClosingBalance: currency.FormatAmount(m.Closing), Reassigned: currency.FormatAmount(m.Reassigned),
 			Funded: Turnover{m.Funded.Count, currency.FormatSum(m.Funded.GetAmount())}, Defunded: Turnover{m.Defunded.Count, currency.FormatSum(m.Defunded.GetAmount())},
-			Position: Position{Member: index, Net: currency.FormatSum(m.GetNetPosition())},
+			Position: Position{Member: day.GetMemberNumber(index), Net: currency.FormatSum(m.GetNetPosition())},
 		}
 		if day.HasFlows {
-			member.Position, member.Counterparties = totals[index].describePosition(index, currency), []Position{}
+			member.Position, member.Counterparties = totals[index].describePosition(day.GetMemberNumber(index), currency), []Position{}
 		}
 		for _, counterparty := range slices.Sorted(maps.Keys(pairs[index])) {
-			member.Counterparties = append(member.Counterparties, pairs[index][counterparty].describePosition(counterparty, currency))
+			member.Counterparties = append(member.Counterparties, pairs[index][counterparty].describePosition(day.GetMemberNumber(counterparty), currency))
 		}
-		described.Members = append(described.Members, member)
+		// A participant's day has no balances of the others.
+		isCounterpartyOnly := len(day.MemberNumbers) == 2 && index == 1
+		if !isCounterpartyOnly {
+			described.Members = append(described.Members, member)
+		}
 	}
 	return described
 }

@@ -8,9 +8,12 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// getReservationLimit returns the number of reservations that each payer may have.
-func (s *state) getReservationLimit() int {
-	return min(max(sharedReservationLimit/len(s.payers), minReservationLimit), maxReservationLimit)
+// getReservationLimit returns the number of reservations that payer may have.
+func (s *state) getReservationLimit(payer int) int {
+	if s.isParticipant(payer) {
+		return minReservationLimit
+	}
+	return min(max(sharedReservationLimit/s.countReplicaMembers(), minReservationLimit), maxReservationLimit)
 }
 
 // applyAcceptanceMode returns ReasonNone if transfer, which requires acceptance and has passed checkTransfer, settles at
@@ -26,7 +29,7 @@ func (ledger *Ledger) applyAcceptanceMode(request *application.Request, transfer
 		return payment.ReasonPayeeOffline
 	case ledger.table.getBalance(int(transfer.debtor)) < transfer.amount:
 		return payment.ReasonInsufficientFunds
-	case s.reservations.getMember(request.Member).outgoing.getLength() >= s.getReservationLimit():
+	case s.reservations.getMember(request.Member).outgoing.getLength() >= s.getReservationLimit(request.Member):
 		return payment.ReasonReservationLimit
 	}
 	index := ledger.recorder.getNextIndex()
@@ -69,6 +72,7 @@ func (ledger *Ledger) executeDecision(request *application.Request, index int) p
 		Reason: outcome.reason, CreditorMember: int(reserved.payee), Today: outcome.day,
 		Decided: payment.Decided{Reservation: decision.Reservation, Payer: uint16(payer), ReasonCode: outcome.reasonCode},
 	}
+	s.linkParticipants(request.Sequence, payer, &result)
 	if outcome.reason == payment.ReasonNone {
 		ledger.table.addBalance(int(reserved.creditor), reserved.amount)
 		s.day.addPayment(payer, int(reserved.payee), reserved.amount)

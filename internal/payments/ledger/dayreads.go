@@ -18,14 +18,14 @@ func (s *state) selectDay(date payment.Date) (payment.Date, *closedDay) {
 	return date, &s.closedDays[sort.Search(len(s.closedDays), func(index int) bool { return s.closedDays[index].date > date })-1]
 }
 
-// encodeDay returns the two parts of payment.AppendDay for the results of selectDay. The caller must not modify them.
-func (s *state) encodeDay(date payment.Date, closed *closedDay) (summary, flows []byte) {
+// encodeDay returns the two parts of payment.AppendDay for the results of selectDay, as member sees them. The
+// caller must not modify them.
+func (s *state) encodeDay(member int, date payment.Date, closed *closedDay) (summary, flows []byte) {
 	if closed == nil {
-		day := &payment.Day{Date: date, FirstSequence: s.day.firstSequence, CloseTime: s.closeTime.UnixNano()}
-		for _, member := range s.day.members {
-			day.Members = append(day.Members, payment.MemberDay{Opening: member.Opening, Reassigned: member.Reassigned})
-		}
-		return day.AppendSummary(nil), nil
+		return s.encodeOpenDay(member), nil
+	}
+	if s.isParticipant(member) {
+		closed = s.getOwnClosedDay(member, closed)
 	}
 	if date == closed.date {
 		return closed.summary, closed.flows
@@ -36,6 +36,20 @@ func (s *state) encodeDay(date payment.Date, closed *closedDay) (summary, flows 
 	return day.AppendSummary(nil), flows
 }
 
+func (s *state) encodeOpenDay(member int) []byte {
+	var day *payment.Day
+	if s.isParticipant(member) {
+		day = newOwnView(member, s.day.members[member])
+	} else {
+		day = s.getSharedView()
+	}
+	day.Date, day.FirstSequence, day.CloseTime = s.calendar.Today, s.day.firstSequence, s.closeTime.UnixNano()
+	for index, balances := range day.Members {
+		day.Members[index] = payment.MemberDay{Opening: balances.Opening, Reassigned: balances.Reassigned}
+	}
+	return day.AppendSummary(nil)
+}
+
 func decodeOwnDay(encoded []byte) *payment.Day {
 	day, err := payment.DecodeDay(encoded)
 	if err != nil {
@@ -44,37 +58,46 @@ func decodeOwnDay(encoded []byte) *payment.Day {
 	return day
 }
 
-func (s *state) queryDay(date payment.Date) []byte {
-	summary, flows := s.encodeDay(s.selectDay(date))
+func (s *state) queryDay(member int, date payment.Date) []byte {
+	date, closed := s.selectDay(date)
+	summary, flows := s.encodeDay(member, date, closed)
 	return slices.Concat(summary, flows)
 }
 
-// readDay caches digests, because one costs time for every member and the instruction has three bytes.
 func (s *state) readDay(member int, date payment.Date) payment.Result {
 	date, closed := s.selectDay(date)
-	digest, isCached := s.dayDigests[date]
-	if !isCached {
-		if s.dayDigests == nil {
-			s.dayDigests = map[payment.Date][sha256.Size]byte{}
-		}
-		summary, _ := s.encodeDay(date, closed)
-		digest = sha256.Sum256(summary)
+	digest := s.getDayDigest(member, date, closed)
+	return payment.Result{Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, Balance: s.day.members[member].Closing, Partition: date, Digest: digest}
+}
+
+// getDayDigest caches the digests of the shared view, because one costs time for every member and the instruction has three bytes.
+func (s *state) getDayDigest(member int, date payment.Date, closed *closedDay) [sha256.Size]byte {
+	isShared := !s.isParticipant(member)
+	if digest, isCached := s.dayDigests[date]; isCached && isShared {
+		return digest
+	}
+	summary, _ := s.encodeDay(member, date, closed)
+	digest := sha256.Sum256(summary)
+	if s.dayDigests == nil {
+		s.dayDigests = map[payment.Date][sha256.Size]byte{}
+	}
+	if isShared {
 		s.dayDigests[date] = digest
 	}
-	return payment.Result{Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, Balance: s.day.members[member].Closing, Partition: date, Digest: digest}
+	return digest
 }
 
 // invalidateOpenDay must precede a close, a motion or an epoch. Nothing else changes the summary of the open day.
 func (s *state) invalidateOpenDay() { delete(s.dayDigests, s.calendar.Today) }
 
-// GetDay returns the day that payment.AppendQueryDay selects. Its Date is 0 under protocol version 1.
+// GetDay returns the day that payment.AppendQueryDay selects for a member with a replica. Its Date is 0 under protocol version 1.
 func (ledger *Ledger) GetDay(date payment.Date) *payment.Day {
 	ledger.mutex.RLock()
 	defer ledger.mutex.RUnlock()
 	if ledger.state == nil {
 		return &payment.Day{}
 	}
-	return decodeOwnDay(ledger.state.queryDay(date))
+	return decodeOwnDay(ledger.state.queryDay(0, date))
 }
 
 // IsBlockOfDay reports whether the executed block at sequence belongs to the business day of date.

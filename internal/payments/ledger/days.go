@@ -19,6 +19,8 @@ type openDay struct {
 	members []payment.MemberDay
 	// flows is indexed by payer and then by payee. A row ends at its last payee.
 	flows [][]payment.Turnover
+	// external has the payments of participants in place of flows. It is nil without participants.
+	external *externalTurnovers
 }
 
 // closedDay is a closed day that has blocks. The dates up to the next one are days without blocks.
@@ -27,15 +29,30 @@ type closedDay struct {
 	firstSequence uint64
 	// summary and flows are the two parts of payment.AppendDay.
 	summary, flows []byte
+	participants   closedParticipantDays
+}
+
+// newClosedDay encodes view, which has its Members and MemberNumbers.
+func newClosedDay(view *payment.Day, flows []payment.Flow, date payment.Date, firstSequence, lastSequence uint64, closeTime int64) closedDay {
+	closed := closedDay{date: date, firstSequence: firstSequence, flows: payment.AppendFlows(nil, flows)}
+	closed.summary = (&payment.Day{
+		Date: date, IsClosed: true, FirstSequence: firstSequence, LastSequence: lastSequence, CloseTime: closeTime,
+		Members: view.Members, MemberNumbers: view.MemberNumbers, FlowsDigest: sha256.Sum256(closed.flows),
+	}).AppendSummary(nil)
+	return closed
 }
 
 func (d *openDay) addPayment(payer, payee int, amount int64) {
+	d.members[payer].Closing -= amount
+	d.members[payee].Closing += amount
+	if d.external != nil && max(payer, payee) >= d.external.firstParticipant {
+		d.external.addPayment(payer, payee, amount)
+		return
+	}
 	if missingCount := payee + 1 - len(d.flows[payer]); missingCount > 0 {
 		d.flows[payer] = append(d.flows[payer], make([]payment.Turnover, missingCount)...)
 	}
 	d.flows[payer][payee].AddTransfer(amount)
-	d.members[payer].Closing -= amount
-	d.members[payee].Closing += amount
 }
 
 func (d *openDay) reassignBalance(leaver, successor int) {
@@ -79,19 +96,8 @@ func (s *state) advanceCalendar(block *application.Context) {
 }
 
 func (s *state) closeDay(lastSequence uint64, closeTime time.Time) {
-	var flows []payment.Flow
-	for payer, row := range s.day.flows {
-		for payee, turnover := range row {
-			if turnover.Count > 0 {
-				flows = append(flows, payment.Flow{Payer: payer, Payee: payee, Turnover: turnover})
-			}
-		}
-	}
-	closed := closedDay{date: s.calendar.Today, firstSequence: s.day.firstSequence, flows: payment.AppendFlows(nil, flows)}
-	closed.summary = (&payment.Day{
-		Date: closed.date, IsClosed: true, FirstSequence: closed.firstSequence, LastSequence: lastSequence,
-		CloseTime: closeTime.UnixNano(), Members: s.day.members, FlowsDigest: sha256.Sum256(closed.flows),
-	}).AppendSummary(nil)
+	closed := newClosedDay(s.getSharedView(), s.listSharedFlows(), s.calendar.Today, s.day.firstSequence, lastSequence, closeTime.UnixNano())
+	closed.participants = s.closeParticipantDays()
 	if s.closedDays = append(s.closedDays, closed); len(s.closedDays) > FlowRetentionDays {
 		s.closedDays[len(s.closedDays)-1-FlowRetentionDays].flows = nil
 	}

@@ -35,6 +35,13 @@ type memberState struct {
 // getOwner returns the member that owns the account of r now.
 func (d *directorySource) getOwner(r *record) int { return int(d.members[r.getOwner()].Owner) }
 
+// addMembers extends members to at least memberCount.
+func (d *directorySource) addMembers(memberCount int) {
+	for member := len(d.members); member < memberCount; member++ {
+		d.members = append(d.members, memberState{Owner: uint16(member), AccountQuota: payment.MaxOpenedAccounts})
+	}
+}
+
 func (d *directorySource) reassignAccounts(leaver, successor int) {
 	for index := range d.members {
 		if int(d.members[index].Owner) == leaver {

@@ -76,7 +76,11 @@ func (ledger *Ledger) executeUnrecorded(request *application.Request, index int,
 // finishTransfer writes the result of a transfer or refusal, and records it if it has used up its ID.
 func (ledger *Ledger) finishTransfer(request *application.Request, result *payment.Result, isDated bool) {
 	s := ledger.state
-	if !result.IsRecorded() {
+	isRecorded := result.IsRecorded()
+	if isRecorded || result.IsUnfenced {
+		s.linkParticipants(request.Sequence, request.Member, result)
+	}
+	if !isRecorded {
 		ledger.recorder.writeResult(*result)
 		return
 	}
@@ -112,7 +116,7 @@ func (s *state) checkSessionAndDate(request *application.Request, date payment.D
 }
 
 func (s *state) hasTrialGrant(request *application.Request) bool {
-	return s.isTrial && request.Session > s.keys[request.Key].HighestClaimant
+	return s.isTrial && request.Session > s.getKey(request.Key).HighestClaimant
 }
 
 // findAccount resolves an account ID in any spelling for member.
@@ -196,7 +200,7 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 		return response, nil
 	}
 	if instruction.Kind == payment.KindQueryDay {
-		return ledger.state.queryDay(instruction.Date), nil
+		return ledger.state.queryDay(caller.Member, instruction.Date), nil
 	}
 	return payment.AppendResult(nil, ledger.executeRead(&caller, 0, &instruction)), nil
 }

@@ -15,13 +15,13 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// MaxGenesisAccounts bounds the accounts of a genesis state. With every member
+// MaxGenesisAccounts bounds the accounts of a genesis state. With 4,096 members
 // at payment.MaxOpenedAccounts, a ledger still has at most maxAccountCount.
 const MaxGenesisAccounts = 500_000_000
 
 const (
-	maxMemberCount  = 4096
-	maxAccountCount = MaxGenesisAccounts + maxMemberCount*payment.MaxOpenedAccounts
+	maxMemberCount  = payment.MaxMemberCount
+	maxAccountCount = MaxGenesisAccounts + 4096*payment.MaxOpenedAccounts
 )
 
 // Config describes the members and the genesis state of a ledger.

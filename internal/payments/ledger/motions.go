@@ -99,8 +99,12 @@ func ParseInteger(name, text string, lowest, highest int) (int, error) {
 func (ledger *Ledger) parseActiveMember(text string) (int, error) {
 	members := ledger.state.directory.members
 	member, err := ParseInteger("member", text, 0, len(members)-1)
-	if err == nil && members[member].IsRetired {
+	switch {
+	case err != nil:
+	case members[member].IsRetired:
 		err = fmt.Errorf("member %d has left the cluster", member)
+	case ledger.state.isUnusedNumber(member):
+		err = fmt.Errorf("member %d does not exist", member)
 	}
 	return member, err
 }
@@ -145,7 +149,7 @@ func (ledger *Ledger) planReassignment(_ int, arguments []string) (plan, error) 
 	case int(members[leaver].Owner) != leaver:
 		return plan{}, fmt.Errorf("the accounts of member %d already belong to member %d", leaver, members[leaver].Owner)
 	}
-	successor, err := ledger.parseActiveMember(arguments[1])
+	successor, err := ledger.parseReplicaMember(arguments[1])
 	return plan{
 		fmt.Sprintf("Give all accounts of former member %d, with their balances, and its bank codes to member %d, and unblock them.", leaver, successor),
 		func() {
@@ -183,7 +187,7 @@ func (ledger *Ledger) planAccountQuota(_ int, arguments []string) (plan, error) 
 func (ledger *Ledger) planSettlementAgent(_ int, arguments []string) (_ plan, err error) {
 	agent, description := payment.NoMember, "Have no settlement agent: money can neither enter nor leave the ledger."
 	if arguments[0] != "none" {
-		agent, err = ledger.parseActiveMember(arguments[0])
+		agent, err = ledger.parseReplicaMember(arguments[0])
 		description = fmt.Sprintf("Make member %d the only settlement agent: it can add money to, and take money from, ANY MEMBER'S ACCOUNT.", agent)
 	}
 	return plan{description, func() {

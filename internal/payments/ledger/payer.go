@@ -54,7 +54,7 @@ func (f *fence) hasStopped(key int, session uint64) bool {
 }
 
 func (s *state) executeClaim(request *application.Request, generation uint64) payment.Result {
-	result, p, key := s.readPayer(&request.Context, request.Session), &s.payers[request.Member], &s.keys[request.Key]
+	result, p, key := s.readPayer(&request.Context, request.Session), &s.payers[request.Member], s.getKey(request.Key)
 	key.HighestClaimant = max(key.HighestClaimant, request.Session)
 	if generation != p.Generation || s.version >= versionEnvelopes && p.hasStopped(request.Key, request.Session) {
 		result.Reason = payment.ReasonNotPayingSession
@@ -79,7 +79,7 @@ func (s *state) countRecord(request *application.Request, date payment.Date) has
 	}
 	p.partitions[index].recordCount++
 	p.PaymentCount++
-	p.LastSequence, s.keys[request.Key].LastSequence = request.Sequence, request.Sequence
+	p.LastSequence, s.getKey(request.Key).LastSequence = request.Sequence, request.Sequence
 	return p.partitions[index].digest
 }
 
@@ -102,10 +102,11 @@ func (s *state) readPayer(caller *application.Context, session uint64) payment.R
 }
 
 func (s *state) readKey(member, key int) payment.Result {
-	if key >= len(s.keys) || int(s.keys[key].Member) != member {
+	found := s.getKey(key)
+	if found == nil || int(found.Member) != member {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
-	return payment.Result{LastSequence: s.keys[key].LastSequence, Version1Sequence: s.keys[key].Version1Sequence}
+	return payment.Result{LastSequence: found.LastSequence, Version1Sequence: found.Version1Sequence}
 }
 
 func (s *state) readPartition(member int, first payment.Date) payment.Result {

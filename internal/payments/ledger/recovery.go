@@ -28,11 +28,11 @@ func (s *state) updateRecoveries(epoch *application.Epoch) {
 		}
 		s.recoveries = append(s.recoveries, added)
 	}
-	hasKey := make([]bool, len(s.recoveries))
+	hasKey := make([]bool, epoch.MemberCount)
 	for _, key := range epoch.Keys {
 		hasKey[key.Member] = hasKey[key.Member] || !key.IsRetired
 	}
-	for member := range s.recoveries {
+	for member := range hasKey {
 		// A suspension retires all keys, because someone else may have signed with them.
 		if !hasKey[member] {
 			s.recoveries[member].CheckpointHash = [sha256.Size]byte{}

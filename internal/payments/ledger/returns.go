@@ -39,7 +39,12 @@ func (s *state) readPredecessor(caller *application.Context, first int) payment.
 	}
 	predecessors := s.directory.predecessors[caller.Member]
 	if index, _ := slices.BinarySearch(predecessors, first); index < len(predecessors) {
-		return payment.Result{CreditorMember: predecessors[index]}
+		result := payment.Result{CreditorMember: predecessors[index]}
+		if s.isParticipant(result.CreditorMember) {
+			// No epoch tells where its history ends.
+			result.LastSequence = max(s.getParticipant(result.CreditorMember).lastLinkedSequence, 1)
+		}
+		return result
 	}
 	return payment.Result{Reason: payment.ReasonUnknownAccount}
 }

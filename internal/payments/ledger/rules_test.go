@@ -58,8 +58,11 @@ func (h *harness) openSession(key int, number uint64) testSession { return testS
 
 func (s testSession) execute(instruction []byte) payment.Result {
 	s.block.Sequence++
-	s.block.Member, s.block.Key = s.epoch.Keys[s.key].Member, s.key
-	s.epoch.Keys[s.key].LastSequence = s.block.Sequence
+	s.block.Member, s.block.Key = firstParticipant+(s.key-firstParticipantKey)/2, s.key
+	if s.key < firstParticipantKey {
+		s.block.Member = s.epoch.Keys[s.key].Member
+		s.epoch.Keys[s.key].LastSequence = s.block.Sequence
+	}
 	var results resultList
 	s.ledger.Execute(&application.Request{Context: s.block, Session: s.number, Index: 5, Instructions: [][]byte{instruction}}, &results)
 	restored := New(s.ledger.config)

@@ -20,6 +20,8 @@ type state struct {
 	liquidity liquidityIndex
 	// recoveries is by member, and nil before versionRecovery.
 	recoveries []recovery
+	// participants is nil until there is one.
+	participants *participantTable
 	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
 	version      int
 	statusOrder  statusOrder
@@ -59,9 +61,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	updateMembers := func(d *directorySource) {
-		for member := len(d.members); member < max(epoch.MemberCount, len(ledger.openedCounts)); member++ {
-			d.members = append(d.members, memberState{Owner: uint16(member), AccountQuota: payment.MaxOpenedAccounts})
-		}
+		d.addMembers(max(epoch.MemberCount, len(ledger.openedCounts)))
 		for _, member := range epoch.RetiredMembers {
 			d.members[member].IsRetired = true
 		}
@@ -85,9 +85,10 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	}
 	s := ledger.state
 	s.invalidateOpenDay()
-	ledger.openedCounts = extendList(ledger.openedCounts, epoch.MemberCount)
-	memberCount := len(ledger.openedCounts)
-	s.payers, s.day.members, s.day.flows = extendList(s.payers, memberCount), extendList(s.day.members, memberCount), extendList(s.day.flows, memberCount)
+	ledger.extendMemberLists(epoch.MemberCount)
+	if s.participants != nil {
+		s.participants.ReplicaCount = uint16(epoch.MemberCount)
+	}
 	// A key that is new here has executed instructions only if it is from version 1.
 	for _, key := range epoch.Keys[len(s.keys):] {
 		s.keys = append(s.keys, keyState{Member: uint16(key.Member), LastSequence: key.LastSequence, Version1Sequence: key.LastSequence})
@@ -96,6 +97,15 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	s.updateRecoveries(&epoch)
 	s.raiseVersion(epoch.Version, &ledger.table)
 	ledger.endReservationsOfFormerMembers()
+}
+
+// extendMemberLists gives the lists that are indexed by member at least minCount elements.
+func (ledger *Ledger) extendMemberLists(minCount int) {
+	s, memberCount := ledger.state, max(minCount, len(ledger.openedCounts))
+	ledger.openedCounts = extendList(ledger.openedCounts, memberCount)
+	s.payers = extendList(s.payers, memberCount)
+	s.day.members = extendList(s.day.members, memberCount)
+	s.day.flows = extendList(s.day.flows, memberCount)
 }
 
 func (c *calendar) checkDate(date payment.Date) payment.Reason {

@@ -28,6 +28,7 @@ import (
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
 //	from version 5, the version (1 byte), the bankCodeTable, the reservationTable, and the list of payment.KeyHandover
+//	last, and only with participants, the section of appendParticipants
 type (
 	encodedSchedule struct {
 		MinutesBeforeMidnight uint16
@@ -92,6 +93,7 @@ func (s *state) encode(balancePageCount int) []byte {
 		buffer = s.reservations.appendEncoding(s.bankCodes.appendEncoding(buffer))
 		buffer = appendList(buffer, s.handovers)
 	}
+	buffer = s.appendParticipants(buffer)
 	s.encodedSize = len(buffer)
 	return buffer
 }
@@ -238,6 +240,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeDays(s)
 	d.decodeLiquidity(&s.liquidity)
 	d.decodeVersionedSections(s, t.accountCount)
+	d.decodeParticipants(s)
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}

@@ -54,7 +54,7 @@ func ResolveDay(genesis *protocol.Committee, nearest *payment.Day, date payment.
 		return nil, fmt.Errorf("%w: the date is %s, but the first is %s, and earlier payments have no time; export those up to sequence %d",
 			ErrUnknownDay, date, nearest.Date, nearest.FirstSequence-1)
 	}
-	empty := &payment.Day{Date: date, IsClosed: true, FirstSequence: 1}
+	empty := &payment.Day{Date: date, IsClosed: true, FirstSequence: 1, MemberNumbers: nearest.MemberNumbers}
 	for _, member := range nearest.Members {
 		empty.Members = append(empty.Members, payment.MemberDay{Opening: member.Opening, Closing: member.Opening})
 	}

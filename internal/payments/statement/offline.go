@@ -74,7 +74,7 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 		if !s.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), request.Date) {
 			return nil
 		}
-		maxReassigned = max(maxReassigned, getMemberDay(s.Ledger.GetDay(request.Date), request.Member).Reassigned)
+		maxReassigned = max(maxReassigned, s.Ledger.GetDay(request.Date).GetMember(int(request.Member)).Reassigned)
 		entries, err = query.AppendBlockEntries(entries[:0], block, results)
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if decoder.decodeEntry(&entries[index]) {

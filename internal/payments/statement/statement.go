@@ -67,20 +67,13 @@ type summary struct {
 //
 // A reassignment has no position. Its credit comes first and its debit last, so that no balance is negative.
 func newSummary(request Request, day *payment.Day) *summary {
-	balances := getMemberDay(day, request.Member)
+	balances := day.GetMember(int(request.Member))
 	credit := max(balances.Reassigned, 0)
 	return &summary{Request: request, openingBalance: balances.Opening, reassignedCredit: credit, remainder: remainder{
 		date: day.Date, isClosed: day.IsClosed,
 		next: api.Position{Sequence: protocol.Sequence(day.FirstSequence)}, end: api.Position{Sequence: protocol.Sequence(day.LastSequence + 1)},
 		balance: balances.Opening + credit, reassignedDebit: max(-balances.Reassigned, 0), closingBalance: balances.Closing,
 	}}
-}
-
-func getMemberDay(day *payment.Day, member protocol.MemberID) payment.MemberDay {
-	if int(member) >= len(day.Members) { // It joined later.
-		return payment.MemberDay{}
-	}
-	return day.Members[member]
 }
 
 // splitReassignment separates the credit and the debit of a member that got accounts and lost them on one day, for which

@@ -109,7 +109,7 @@ func (g *group) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &g.first)
 	protocol.Uint64(c, &g.last)
 	protocol.Uint64(c, &g.offset)
-	protocol.List(c, &g.frames, protocol.MaxReplicas+1)
+	protocol.List(c, &g.frames, protocol.MaxReplicas+2)
 	var size int64
 	for _, next := range g.frames {
 		size += int64(max(next.size, next.rawSize))

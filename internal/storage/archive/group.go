@@ -82,6 +82,15 @@ func codeMemberBlocks(blocks *[]protocol.MemberBlock) codeFunc {
 	}
 }
 
+// getFrameOwner returns the member whose frame holds request. All participants share one frame, which only reads of
+// whole blocks use, because thousands of small frames would not compress.
+func getFrameOwner(request *protocol.ExecutedRequest) protocol.MemberID {
+	if request.Request.Key.IsParticipant() {
+		return protocol.MaxReplicas
+	}
+	return request.Member
+}
+
 // encodeGroup returns the frames of blocks.
 func encodeGroup(blocks []*Block) ([]rawFrame, error) {
 	skeletons, members := make([]skeleton, len(blocks)), map[protocol.MemberID][]protocol.MemberBlock{}
@@ -92,10 +101,11 @@ func encodeGroup(blocks []*Block) ([]rawFrame, error) {
 		}
 		skeletons[index] = newSkeleton(block, executed)
 		for _, request := range executed {
-			list := members[request.Member]
+			owner := getFrameOwner(&request)
+			list := members[owner]
 			if len(list) == 0 || list[len(list)-1].Sequence != block.Block.Sequence {
 				list = append(list, *protocol.NewMemberBlock(block.Block))
-				members[request.Member] = list
+				members[owner] = list
 			}
 			list[len(list)-1].Requests = append(list[len(list)-1].Requests, request)
 		}
@@ -128,7 +138,7 @@ func newSkeleton(block *Block, executed []protocol.ExecutedRequest) skeleton {
 				slots[index].request = request
 				continue
 			}
-			slots[index].member = executed[0].Member
+			slots[index].member = getFrameOwner(&executed[0])
 			s.results.Data = append(s.results.Data, block.Results.Data[resultsOffset:executed[0].ResultsOffset]...)
 			resultsOffset, executed = int(executed[0].ResultsOffset)+len(executed[0].Results), executed[1:]
 		}

@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"mirova.example/viewsync/payment"
+)
+
+// With participants, a day has one view for all members with a replica, and one for each participant. The first shows
+// all participants together as payment.OtherMembers. In a participant's view that entry is every other member, without
+// balances. The totals therefore grow linearly with the participants, and none sees the position of another member.
+
+// externalTurnovers sums the payments of the open day that have a participant on either side.
+type externalTurnovers struct {
+	firstParticipant int
+	// members is indexed by member.
+	members []memberTurnover
+	// betweenParticipants sums those with a participant on both sides.
+	betweenParticipants payment.Turnover
+}
+
+// memberTurnover holds what a member paid to other members, received from them, and moved between its own accounts.
+type memberTurnover struct{ Sent, Received, Internal payment.Turnover }
+
+func (x *externalTurnovers) addPayment(payer, payee int, amount int64) {
+	if min(payer, payee) >= x.firstParticipant {
+		x.betweenParticipants.AddTransfer(amount)
+	}
+	if payer == payee {
+		x.members[payer].Internal.AddTransfer(amount)
+		return
+	}
+	x.members[payer].Sent.AddTransfer(amount)
+	x.members[payee].Received.AddTransfer(amount)
+}
+
+// appendFlow skips a flow without turnover.
+func appendFlow(flows []payment.Flow, payer, payee int, turnover payment.Turnover) []payment.Flow {
+	if turnover.Count == 0 {
+		return flows
+	}
+	return append(flows, payment.Flow{Payer: payer, Payee: payee, Turnover: turnover})
+}
+
+// getSharedView returns the Members and MemberNumbers that members with a replica see of the open day.
+func (s *state) getSharedView() *payment.Day {
+	if s.participants == nil {
+		return &payment.Day{Members: slices.Clone(s.day.members)}
+	}
+	var sum payment.MemberDay
+	for index := int(s.participants.FirstMember); index < len(s.day.members); index++ {
+		sum.Add(&s.day.members[index])
+	}
+	view := &payment.Day{Members: append(slices.Clone(s.day.members[:s.participants.ReplicaCount]), sum)}
+	for member := range int(s.participants.ReplicaCount) {
+		view.MemberNumbers = append(view.MemberNumbers, member)
+	}
+	view.MemberNumbers = append(view.MemberNumbers, payment.OtherMembers)
+	return view
+}
+
+// listSharedFlows returns the Flows of getSharedView.
+func (s *state) listSharedFlows() (flows []payment.Flow) {
+	external, others := s.day.external, s.countReplicaMembers()
+	for payer, row := range s.day.flows[:others] {
+		for payee, turnover := range row {
+			flows = appendFlow(flows, payer, payee, turnover)
+		}
+		if external != nil {
+			flows = appendFlow(flows, payer, others, external.members[payer].Sent)
+		}
+	}
+	if external == nil {
+		return flows
+	}
+	for payee := range others {
+		flows = appendFlow(flows, others, payee, external.members[payee].Received)
+	}
+	return appendFlow(flows, others, others, external.betweenParticipants)
+}
+
+// newOwnView returns the Members and MemberNumbers that the participant member sees.
+func newOwnView(member int, balances payment.MemberDay) *payment.Day {
+	return &payment.Day{Members: []payment.MemberDay{balances, {}}, MemberNumbers: []int{member, payment.OtherMembers}}
+}
+
+// participantDay is one participant's part of a closed day.
+type participantDay struct {
+	balances payment.MemberDay
+	memberTurnover
+}
+
+// visitWords calls visit with each field.
+func (p *participantDay) visitWords(visit func(*uint64)) {
+	for _, balance := range [...]*int64{&p.balances.Opening, &p.balances.Closing, &p.balances.Reassigned} {
+		word := uint64(*balance)
+		visit(&word)
+		*balance = int64(word)
+	}
+	for _, turnover := range [...]*payment.Turnover{&p.balances.Funded, &p.balances.Defunded, &p.Sent, &p.Received, &p.Internal} {
+		// A turnover without a transfer takes one byte.
+		visit(&turnover.Count)
+		if turnover.Count > 0 {
+			visit(&turnover.Low)
+			visit(&turnover.High)
+		}
+	}
+}
+
+// decodeParticipantDay returns the zero value for empty data.
+func decodeParticipantDay(data []byte) (day participantDay, rest []byte) {
+	day.visitWords(func(word *uint64) {
+		value, size := binary.Uvarint(data)
+		*word = value
+		data = data[max(size, 0):]
+	})
+	return day, data
+}
+
+// closedParticipantDays holds the participantDay of each participant that a closed day has had.
+type closedParticipantDays struct {
+	encoded []byte
+	// offsets locates each in encoded. It is nil until the first read.
+	offsets []uint32
+}
+
+// closeParticipantDays returns the participants' part of the open day, and clears their turnovers.
+func (s *state) closeParticipantDays() (closed closedParticipantDays) {
+	external := s.day.external
+	if external == nil {
+		return closed
+	}
+	for member := external.firstParticipant; member < len(s.day.members); member++ {
+		day := participantDay{s.day.members[member], external.members[member]}
+		day.visitWords(func(word *uint64) { closed.encoded = binary.AppendUvarint(closed.encoded, *word) })
+	}
+	clear(external.members)
+	external.betweenParticipants = payment.Turnover{}
+	return closed
+}
+
+// getDay returns the zero value for a participant that joined later.
+func (c *closedParticipantDays) getDay(index int) participantDay {
+	if c.offsets == nil {
+		for rest := c.encoded; len(rest) > 0 && len(c.offsets) < payment.MaxMemberCount; _, rest = decodeParticipantDay(rest) {
+			c.offsets = append(c.offsets, uint32(len(c.encoded)-len(rest)))
+		}
+	}
+	if index >= len(c.offsets) {
+		return participantDay{}
+	}
+	day, _ := decodeParticipantDay(c.encoded[c.offsets[index]:])
+	return day
+}
+
+// getOwnClosedDay returns closed as the participant member sees it.
+func (s *state) getOwnClosedDay(member int, closed *closedDay) *closedDay {
+	own := closed.participants.getDay(member - int(s.participants.FirstMember))
+	flows := appendFlow(nil, 0, 0, own.Internal)
+	flows = appendFlow(flows, 0, 1, own.Sent)
+	flows = appendFlow(flows, 1, 0, own.Received)
+	lastSequence, closeTime := payment.PeekDayEnd(closed.summary)
+	view := newClosedDay(newOwnView(member, own.balances), flows, closed.date, closed.firstSequence, lastSequence, closeTime)
+	return &view
+}
+
+// appendParticipantDays appends betweenParticipants, the memberTurnover of each member that has any after its number,
+// and for each closed day the list closedParticipantDays.encoded.
+func (s *state) appendParticipantDays(buffer []byte) []byte {
+	external := s.day.external
+	var active []byte
+	for member := range external.members {
+		if turnover := &external.members[member]; *turnover != (memberTurnover{}) {
+			active = binary.AppendUvarint(active, uint64(member))
+			day := participantDay{memberTurnover: *turnover}
+			day.visitWords(func(word *uint64) { active = binary.AppendUvarint(active, *word) })
+		}
+	}
+	buffer = appendList(appendValue(buffer, &external.betweenParticipants), active)
+	for index := range s.closedDays {
+		buffer = appendList(buffer, s.closedDays[index].participants.encoded)
+	}
+	return buffer
+}
+
+func (d *stateDecoder) decodeParticipantDays(s *state) {
+	external := &externalTurnovers{firstParticipant: int(s.participants.FirstMember), members: make([]memberTurnover, len(s.payers))}
+	d.decodeValue(&external.betweenParticipants)
+	for active := decodeList[byte](d); len(active) > 0; {
+		member, size := binary.Uvarint(active)
+		if size <= 0 {
+			member = payment.MaxMemberCount
+		}
+		if d.requireBelow("member with turnover", int(min(member, payment.MaxMemberCount)), len(s.payers)); d.err != nil {
+			return
+		}
+		var day participantDay
+		day, active = decodeParticipantDay(active[size:])
+		external.members[member] = day.memberTurnover
+	}
+	for index := range s.closedDays {
+		s.closedDays[index].participants.encoded = decodeList[byte](d)
+	}
+	s.day.external = external
+}
