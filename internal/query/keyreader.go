@@ -42,6 +42,9 @@ func (k *KeyReader) ReadPage(ctx context.Context, first, last protocol.Sequence)
 	agreementContext, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
 	digest, err := k.reader.fetchAgreedHash(agreementContext, query)
+	if err != nil && k.reader.IsParticipant() {
+		return nil, err // It cannot read blocks.
+	}
 	if err != nil {
 		chain, err := k.reader.ReadResultChain(ctx, k.anchor)
 		if err != nil {

@@ -25,14 +25,19 @@ type Reader struct {
 	epochs    atomic.Pointer[protocol.Epochs]
 	// minimumSequence is the highest argument of RaiseMinimumSequence.
 	minimumSequence atomic.Uint64
+	// links is nil unless the member is a participant.
+	links *linkCache
 }
 
 // NewReader returns a reader that asks preferred first and accepts what f+1 voters of the latest epoch back.
-// It learns of the epochs after genesis from the replicas' proofs.
+// It learns of the epochs after genesis from the replicas' proofs. A participant passes its own number as preferred.
 func NewReader(genesis *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
 	reader := &Reader{transport: transport, ranking: &replicaRanking{preferred: preferred, demotedUntil: make(map[protocol.MemberID]time.Time)}}
 	reader.pages.sizes = make(map[protocol.MemberID]int)
 	reader.epochs.Store(protocol.NewEpochs(genesis))
+	if genesis.IsParticipant(preferred) {
+		reader.links = &linkCache{}
+	}
 	return reader
 }
 
@@ -140,7 +145,7 @@ func (r *Reader) fetchAgreedAnswer(ctx context.Context, query Request, getCount 
 				agreed = answer
 			}
 			// The state may have changed between two answers, and the replicas that have not answered may be down.
-			return getCount(committee) - highestCount, len(counts) > 1 && (query.Kind == KindApplicationData || query.Kind == KindGovernance)
+			return getCount(committee) - highestCount, len(counts) > 1 && (query.Kind == KindApplicationData || query.Kind == KindGovernance || query.Kind == KindParticipants)
 		})
 	})
 	return agreed, err
@@ -191,8 +196,11 @@ func (r *Reader) fetchBlockPage(ctx context.Context, start, end protocol.Sequenc
 
 // ReadEntries returns the instructions executed in one or more consecutive blocks, which begin at
 // first and end before next, at or before last. It waits for block first if that does not exist yet.
-// first must be positive and at most last.
+// first must be positive and at most last. A participant gets only the instructions that concern it.
 func (r *Reader) ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []Entry, next protocol.Sequence, err error) {
+	if r.IsParticipant() {
+		return r.readLinkedEntries(ctx, first, last)
+	}
 	blocks, err := r.ReadBlocks(ctx, first, last)
 	if err == nil {
 		entries, err = ListEntries(blocks)

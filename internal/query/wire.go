@@ -48,6 +48,13 @@ const (
 	KindGovernance
 	// KindQuorum asks for a QuorumClaim.
 	KindQuorum
+	// KindLinkedHistory asks for the LinkedHistory of the caller, a participant, from block Last or the last executed
+	// one down to block First.
+	KindLinkedHistory
+	// KindLinkedHistoryDigest asks for the SHA-256 hash of the answer to KindLinkedHistory, once block Last is executed.
+	KindLinkedHistoryDigest
+	// KindParticipants asks for a ParticipantPage with at most Listing entries from Index on, from a state not before block First.
+	KindParticipants
 )
 
 // Page limits. A page ends with the block that reaches one. Those of key histories are part of the

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -34,7 +35,8 @@ func (l logSource) convertError(sequence protocol.Sequence, err error) error {
 
 func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 	history := archive.History{Log: n.Store(), Archive: s.archive.Archive}
-	return queryserver.NewHandler(queryserver.HandlerConfig{
+	config := queryserver.HandlerConfig{
+		GetParticipants: n.Executor().GetParticipants, GetLastLinkedSequence: n.Executor().GetLastLinkedSequence,
 		Identity: &s.identity, GetEpochs: s.epochs.Load, HasQuorum: s.monitor.HasQuorum,
 		Source: logSource{history}, ArchiveSource: history,
 		GetLastExecuted: s.getLastExecuted, ListState: s.ListState, QueryGovernance: n.Executor().QueryGovernance,
@@ -53,7 +55,11 @@ func (s *server) newQueryHandler(n *node.Node) *queryserver.Handler {
 			}
 			return query.StateAnswer{Sequence: sequence, IsError: err != nil, Data: answer}
 		},
-	})
+	}
+	if host, isHost := s.Application.(application.ParticipantHost); isHost {
+		config.AppendLinks = host.AppendLinks
+	}
+	return queryserver.NewHandler(config)
 }
 
 func (s *server) runRetention(ctx context.Context) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 )
@@ -38,6 +39,11 @@ type HandlerConfig struct {
 	QueryApplication func(key protocol.KeyID, payload []byte) query.StateAnswer
 	// QueryGovernance returns the answer to a governance.Query of member.
 	QueryGovernance func(member protocol.MemberID, payload []byte) ([]byte, error)
+	// GetParticipants and GetLastLinkedSequence are those of execution.Executor, and AppendLinks is that of
+	// application.ParticipantHost. AppendLinks is nil if the application takes no participants.
+	GetParticipants       func() *protocol.Participants
+	GetLastLinkedSequence func(member protocol.MemberID) (last, executed protocol.Sequence, err error)
+	AppendLinks           func(links []application.Link, result []byte, sequence uint64) []application.Link
 }
 
 // Handler answers the queries of authenticated clients. It is safe for concurrent use.
@@ -45,6 +51,8 @@ type Handler struct {
 	config               HandlerConfig
 	logPool, archivePool *workerPool
 	listings             listingTable
+	// sortedBlocks is nil without HandlerConfig.AppendLinks.
+	sortedBlocks *sortedBlockCache
 }
 
 // NewHandler returns the handler of one replica.
@@ -52,7 +60,11 @@ func NewHandler(config HandlerConfig) *Handler {
 	if config.GetEpochs == nil {
 		config.GetEpochs = func() *protocol.Epochs { return protocol.NewEpochs(config.Identity.Committee) }
 	}
-	return &Handler{config: config, logPool: newWorkerPool(config.Source, logWorkerCount), archivePool: newWorkerPool(config.ArchiveSource, archiveWorkerCount)}
+	h := &Handler{config: config, logPool: newWorkerPool(config.Source, logWorkerCount), archivePool: newWorkerPool(config.ArchiveSource, archiveWorkerCount)}
+	if config.AppendLinks != nil {
+		h.sortedBlocks = newSortedBlockCache(config.AppendLinks)
+	}
+	return h
 }
 
 // HandleQuery answers a query from the holder of key. It blocks while the member's budget is used up.
@@ -71,14 +83,14 @@ func (h *Handler) handleInPool(ctx context.Context, pool *workerPool, key protoc
 	if err := protocol.Decode(payload, &request); err != nil {
 		return nil, err
 	}
-	member := h.config.GetEpochs().Latest().ClientKeys[key].Member
+	member, scan := h.config.GetEpochs().Latest().GetKeyOwner(key), &scanner{source: pool.source, sortedBlocks: h.sortedBlocks}
 	if member == h.config.Identity.Self {
-		return h.encodeResponse(ctx, &scanner{source: pool.source}, key, &request)
+		return h.encodeResponse(ctx, scan, key, &request)
 	}
 	if request.Kind == query.KindState {
 		return nil, fmt.Errorf("replica %d lists its state only for its own member", h.config.Identity.Self)
 	}
-	return pool.runQuery(ctx, member, func(scan *scanner) ([]byte, error) { return h.encodeResponse(ctx, scan, key, &request) })
+	return pool.getShare(member, key.IsParticipant()).runQuery(ctx, scan, func() ([]byte, error) { return h.encodeResponse(ctx, scan, key, &request) })
 }
 
 func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protocol.KeyID, request *query.Request) ([]byte, error) {
@@ -94,7 +106,11 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 	if h.config.HasDiverged != nil && h.config.HasDiverged() {
 		return nil, errors.New("the replica's execution has diverged")
 	}
-	answer, err := h.answerQuery(ctx, scan, epochs.Latest(), key, request)
+	answerQuery := h.answerQuery
+	if key.IsParticipant() {
+		answerQuery = h.answerParticipant
+	}
+	answer, err := answerQuery(ctx, scan, epochs.Latest(), key, request)
 	return scan.encodeAnswer(&query.Response{Answer: answer}, err)
 }
 
@@ -134,6 +150,8 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		answer, err := h.config.QueryGovernance(committee.ClientKeys[key].Member, request.Payload)
 		scan.bytesRead += len(answer) + governanceQueryCost
 		return answer, err
+	case query.KindParticipants:
+		return scan.encodeAnswer(h.readParticipants(scan, committee, key, request))
 	case query.KindEpochs:
 		return nil, nil
 	case query.KindQuorum:

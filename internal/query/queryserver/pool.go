@@ -2,6 +2,7 @@ package queryserver
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -20,41 +21,57 @@ const (
 	archiveWorkerCount   = 4
 )
 
-// workerPool runs the other members' queries of one Source. Each member holds at most one worker.
+// participantBytesPerSecond replaces memberBytesPerSecond and memberBurstBytes for a participant.
+const participantBytesPerSecond = 8 << 20
+
+// workerPool runs the other members' queries of one Source. Each member holds at most one worker. The participants
+// have workers of their own, so that any number of them delays no member with a replica.
 type workerPool struct {
-	source  Source
-	workers *semaphore.Weighted
-	members [protocol.MaxReplicas]memberShare
+	source                      Source
+	workers, participantWorkers *semaphore.Weighted
+
+	mutex  sync.Mutex
+	shares map[protocol.MemberID]*memberShare
 }
 
 type memberShare struct {
-	budget  *rate.Limiter
-	running *semaphore.Weighted
+	budget           *rate.Limiter
+	running, workers *semaphore.Weighted
 }
 
 func newWorkerPool(source Source, workerCount int64) *workerPool {
-	pool := &workerPool{source: source, workers: semaphore.NewWeighted(workerCount)}
-	for member := range pool.members {
-		pool.members[member] = memberShare{rate.NewLimiter(memberBytesPerSecond, memberBurstBytes), semaphore.NewWeighted(1)}
+	return &workerPool{
+		source: source, workers: semaphore.NewWeighted(workerCount), participantWorkers: semaphore.NewWeighted(workerCount),
+		shares: map[protocol.MemberID]*memberShare{},
 	}
-	return pool
 }
 
-// runQuery waits for the member's budget and for a worker, and then calls answer.
-func (p *workerPool) runQuery(ctx context.Context, member protocol.MemberID, answer func(*scanner) ([]byte, error)) ([]byte, error) {
-	share := p.members[member]
+func (p *workerPool) getShare(member protocol.MemberID, isParticipant bool) *memberShare {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.shares[member] != nil:
+	case isParticipant:
+		p.shares[member] = &memberShare{rate.NewLimiter(participantBytesPerSecond, participantBytesPerSecond), semaphore.NewWeighted(1), p.participantWorkers}
+	default:
+		p.shares[member] = &memberShare{rate.NewLimiter(memberBytesPerSecond, memberBurstBytes), semaphore.NewWeighted(1), p.workers}
+	}
+	return p.shares[member]
+}
+
+// runQuery waits for the budget of share and for a worker, calls answer, and charges what that has read with scan.
+func (share *memberShare) runQuery(ctx context.Context, scan *scanner, answer func() ([]byte, error)) ([]byte, error) {
 	if err := share.budget.WaitN(ctx, queryCost); err != nil {
 		return nil, err
 	}
-	for _, limit := range []*semaphore.Weighted{share.running, p.workers} {
+	for _, limit := range []*semaphore.Weighted{share.running, share.workers} {
 		if err := limit.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer limit.Release(1)
 	}
-	scan := &scanner{source: p.source}
-	response, err := answer(scan)
+	response, err := answer()
 	// The debt delays the member's next query, even on another connection.
-	share.budget.ReserveN(time.Now(), min(scan.bytesRead, memberBurstBytes))
+	share.budget.ReserveN(time.Now(), min(scan.bytesRead, share.budget.Burst()))
 	return response, err
 }

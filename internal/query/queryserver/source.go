@@ -27,6 +27,8 @@ const (
 type scanner struct {
 	source    Source
 	bytesRead int
+	// sortedBlocks is nil if the application takes no participants.
+	sortedBlocks *sortedBlockCache
 }
 
 func (s *scanner) readBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
@@ -74,15 +76,18 @@ func (s *scanner) readChain(ctx context.Context, sequence protocol.Sequence) (pr
 // readKeyHistory searches from request.Last down for a block of the key, and from there follows the links between
 // its blocks, so it reads no other.
 func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Committee, request *query.Request) (*query.KeyHistory, error) {
-	if int(request.Key) >= len(committee.ClientKeys) {
+	maxPageBytes := query.MaxPageBytes
+	if request.Key.IsParticipant() && s.sortedBlocks != nil {
+		maxPageBytes = query.MaxParticipantPageBytes
+	} else if int(request.Key) >= len(committee.ClientKeys) {
 		return nil, fmt.Errorf("client key is %d, expected less than %d", request.Key, len(committee.ClientKeys))
 	}
 	history := &query.KeyHistory{Next: request.Last}
 	pageBytes, scanBytes := 0, 0
 	for blockCount := 0; history.Next >= max(request.First, 1) && blockCount < query.MaxKeyPageBlocks &&
-		pageBytes < query.MaxPageBytes && scanBytes < query.MaxScanBytes; blockCount++ {
+		pageBytes < maxPageBytes && scanBytes < query.MaxScanBytes; blockCount++ {
 		sequence := history.Next
-		block, err := s.source.ReadMemberBlock(ctx, committee.ClientKeys[request.Key].Member, sequence)
+		block, err := s.readSignedRequests(ctx, committee, request.Key, sequence)
 		if err != nil && blockCount > 0 && !errors.Is(err, query.ErrNeedsArchive) {
 			break // The reader may not need the blocks below a gap.
 		}

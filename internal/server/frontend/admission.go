@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,8 +16,8 @@ import (
 const (
 	// queueWeightLimit is the weight of a member's unverified requests from which more are refused.
 	queueWeightLimit = 2 << 20
-	// turnWeight is a member's share of one round.
-	turnWeight = 128 << 10
+	// memberTurnWeight is admission.turnWeight for the members with a replica.
+	memberTurnWeight = 128 << 10
 	// unavailablePeriod is how long requests are refused unread after the node was unavailable.
 	unavailablePeriod = 20 * time.Millisecond
 
@@ -58,6 +59,9 @@ type admission struct {
 	counters  *Counters
 	getEpochs func() *protocol.Epochs
 	wake      chan struct{}
+	// turnWeight is a member's share of one round. No turn starts while maxDeferredCount are deferred. From
+	// totalWeightLimit on, only a member with an empty queue may add to it.
+	turnWeight, maxDeferredCount, totalWeightLimit int
 
 	// deferred holds the turns that are offered again at retryAt. The goroutine of run owns these fields.
 	deferred   []*turn
@@ -69,10 +73,15 @@ type admission struct {
 	// turns lists the members that have submissions and are not being served, next first.
 	turns            []*member
 	unavailableUntil time.Time
+	// totalWeight is the sum of the members' memberQueue.weight.
+	totalWeight int
 }
 
 func newAdmission(config *Config, counters *Counters, getEpochs func() *protocol.Epochs) *admission {
-	return &admission{config: config, counters: counters, getEpochs: getEpochs, wake: make(chan struct{}, 1)}
+	return &admission{
+		config: config, counters: counters, getEpochs: getEpochs, wake: make(chan struct{}, 1),
+		turnWeight: memberTurnWeight, maxDeferredCount: math.MaxInt, totalWeightLimit: math.MaxInt,
+	}
 }
 
 func (a *admission) isAvailable() bool {
@@ -84,7 +93,7 @@ func (a *admission) isAvailable() bool {
 func (a *admission) isQueueFull(m *member) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return m.queue.weight >= queueWeightLimit
+	return m.queue.weight >= queueWeightLimit || m.queue.weight > 0 && a.totalWeight >= a.totalWeightLimit
 }
 
 func (a *admission) enqueue(c *connection, submit *clientapi.Submit) error {
@@ -96,6 +105,9 @@ func (a *admission) enqueue(c *connection, submit *clientapi.Submit) error {
 		if request.Key != c.key {
 			return fmt.Errorf("%w: request has key %d, expected the connection's key %d", errInvalidInput, request.Key, c.key)
 		}
+		if c.key.IsParticipant() && *request.PublicKey != c.publicKey {
+			return fmt.Errorf("%w: request has public key %x, expected that of the connection", errInvalidInput, *request.PublicKey)
+		}
 		entry.weight += request.Weight()
 	}
 	a.mutex.Lock()
@@ -106,6 +118,7 @@ func (a *admission) enqueue(c *connection, submit *clientapi.Submit) error {
 	entry.queuedAt = time.Now()
 	queue.submissions = append(queue.submissions, entry)
 	queue.weight += entry.weight
+	a.totalWeight += entry.weight
 	a.mutex.Unlock()
 	select {
 	case a.wake <- struct{}{}:
@@ -136,20 +149,21 @@ func (a *admission) run(ctx context.Context) {
 }
 
 // takeTurn removes the next member's share of submissions, which is empty while it repays its debt.
-// It returns nil if no member is waiting.
+// It returns nil if no member is waiting, or if too many turns are deferred.
 func (a *admission) takeTurn() *turn {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.turns) == 0 {
+	if len(a.turns) == 0 || len(a.deferred) >= a.maxDeferredCount {
 		return nil
 	}
 	m := a.turns[0]
 	a.turns = slices.Delete(a.turns, 0, 1)
 	queue := &m.queue
 	count := 0
-	for queue.debt -= turnWeight; queue.debt < 0 && count < len(queue.submissions); count++ {
+	for queue.debt -= a.turnWeight; queue.debt < 0 && count < len(queue.submissions); count++ {
 		queue.debt += queue.submissions[count].weight
 		queue.weight -= queue.submissions[count].weight
+		a.totalWeight -= queue.submissions[count].weight
 	}
 	queue.debt, queue.isServed = max(queue.debt, 0), true
 	next := &turn{member: m, submissions: slices.Clone(queue.submissions[:count])}

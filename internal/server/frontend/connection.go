@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/protocol/signing"
 )
 
 const (
@@ -27,9 +28,10 @@ var (
 
 // connection is one authenticated client connection.
 type connection struct {
-	link   *link.Connection
-	key    protocol.KeyID
-	member *member
+	link      *link.Connection
+	key       protocol.KeyID
+	publicKey signing.PublicKey
+	member    *member
 	// outdated names the client's release if RefuseOutdatedClients applies to it, and is nil otherwise.
 	outdated *handshake.OutdatedError
 
@@ -38,8 +40,7 @@ type connection struct {
 	// refusalMutex guards refusedAttempts, which holds each stream's latest attempt if that was refused on arrival.
 	refusalMutex    sync.Mutex
 	refusedAttempts map[uint32]uint32
-	// The member's mutex guards outputSize and checkedReceivedSize.
-	outputSize          int
+	// The member's mutex guards checkedReceivedSize.
 	checkedReceivedSize uint64
 	// The router's mutex guards subscriptions, by stream.
 	subscriptions map[uint32]*subscription
@@ -56,7 +57,7 @@ func (c *connection) enqueue(frame []byte) {
 
 func (c *connection) flush() {
 	c.link.Flush()
-	c.member.chargeOutput(c)
+	c.member.output.chargeOutput(c)
 }
 
 func (c *connection) send(frame []byte) {
@@ -81,9 +82,8 @@ func (c *connection) getRefusedAttempt(stream uint32) (attempt uint32, wasRefuse
 }
 
 func (f *Frontend) serveConnection(ctx context.Context, c *connection) {
-	current := f.membership.Load()
-	c.member = current.members[current.epochs.Latest().ClientKeys[c.key].Member]
-	err := c.member.addConnection(c, &f.refusesOutdatedClients)
+	c.member = f.getMember(c.key)
+	err := c.member.addConnection(c, f.isKeyRetired, &f.refusesOutdatedClients)
 	if err != nil {
 		f.refuseConnection(c, err)
 		return
@@ -112,7 +112,7 @@ func (f *Frontend) serveFrame(ctx context.Context, c *connection, sizeLimit int)
 	if err != nil {
 		return err
 	}
-	if err := c.member.input.WaitN(ctx, frameCost+len(frame)); err != nil {
+	if err := c.member.waitForInput(ctx, frameCost+len(frame)); err != nil {
 		return err
 	}
 	if header, isSubmit := clientapi.PeekSubmitHeader(frame); isSubmit && !f.shouldAdmit(c, header) {
@@ -124,12 +124,15 @@ func (f *Frontend) serveFrame(ctx context.Context, c *connection, sizeLimit int)
 	}
 	switch message := message.(type) {
 	case *clientapi.Submit:
-		return f.admission.enqueue(c, message)
+		return c.member.admission.enqueue(c, message)
 	case *clientapi.Ping:
 		c.send(pingFrame)
 	case *clientapi.Announce:
 		if sizeLimit != clientapi.MaxUnannouncedSize || message.Size <= clientapi.MaxUnannouncedSize {
 			return fmt.Errorf("%w: unnecessary announcement of %d bytes", errInvalidInput, message.Size)
+		}
+		if c.key.IsParticipant() && message.Size > participantFrameSize {
+			return fmt.Errorf("%w: announced frame has %d bytes, expected at most %d from a participant", errInvalidInput, message.Size, participantFrameSize)
 		}
 		if err := c.member.readSize.Acquire(ctx, int64(message.Size)); err != nil {
 			return err
@@ -150,14 +153,14 @@ func (f *Frontend) serveFrame(ctx context.Context, c *connection, sizeLimit int)
 
 // serveSubscribe charges the member for the scan beforehand, and for the replies found afterwards.
 func (f *Frontend) serveSubscribe(ctx context.Context, c *connection, message *clientapi.Subscribe) error {
-	if err := c.member.input.WaitN(ctx, subscribeCost); err != nil {
+	if err := c.member.waitForInput(ctx, subscribeCost); err != nil {
 		return err
 	}
 	sentSize, err := f.router.subscribe(c, message)
 	if err != nil {
 		return err
 	}
-	return c.member.input.WaitN(ctx, sentSize)
+	return c.member.waitForInput(ctx, sentSize)
 }
 
 // shouldAdmit refuses a Submit before any of it is decoded, hashed or verified.
@@ -170,8 +173,8 @@ func (f *Frontend) shouldAdmit(c *connection, header clientapi.SubmitHeader) boo
 		}
 		delete(c.refusedAttempts, header.Stream)
 	}
-	isAvailable := f.admission.isAvailable()
-	if isAvailable && !f.admission.isQueueFull(c.member) {
+	isAvailable := c.member.admission.isAvailable()
+	if isAvailable && !c.member.admission.isQueueFull(c.member) {
 		return true
 	}
 	// Forgetting an attempt only lets the node order requests that are out of turn and have no effect.

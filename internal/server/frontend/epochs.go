@@ -29,13 +29,17 @@ func (f *Frontend) EnterEpoch(epochs *protocol.Epochs) {
 		}
 	}
 	for len(next.members) < committee.MemberCount() {
-		next.members = append(next.members, newMember(&f.Counters))
+		next.members = append(next.members, newMember(&f.Counters, f.admission))
 	}
 	connectionLimit := listener.GetLimits(epochs).ClientConnections / len(committee.ListActive())
 	for _, m := range next.members {
-		m.enterEpoch(committee, connectionLimit)
+		m.setConnectionLimit(connectionLimit)
 	}
 	f.membership.Store(next)
+	// addConnection checks the key under the member's mutex, so each connection is either refused there or closed here.
+	for _, m := range next.members {
+		m.closeConnections(f.isKeyRetired)
+	}
 }
 
 // SetKey replaces Config.ReplicaKey in later handshakes.

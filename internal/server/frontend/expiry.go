@@ -59,10 +59,12 @@ func (a *admission) truncateIdleStreams(t *turn, cutoff time.Time) map[streamID]
 		_, found := headers[entry.getStreamID()]
 		return found && entry.Submit != firstSubmits[entry.getStreamID()]
 	}
+	a.totalWeight -= queue.weight
 	t.submissions, queue.submissions, queue.weight = slices.DeleteFunc(t.submissions, isExpired), slices.DeleteFunc(queue.submissions, isExpired), 0
 	for _, entry := range queue.submissions {
 		queue.weight += entry.weight
 	}
+	a.totalWeight += queue.weight
 	return headers
 }
 

@@ -2,9 +2,7 @@ package frontend
 
 func (f *Frontend) SetConnectionLimit(limit int) {
 	for _, m := range f.listMembers() {
-		m.mutex.Lock()
-		m.connectionLimit = limit
-		m.mutex.Unlock()
+		m.setConnectionLimit(limit)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type Config struct {
 	// must not retain the slice. After an error that wraps ErrOverloaded the rest is offered again;
 	// any other error sends clients to another origin.
 	Submit func(verified []*protocol.Request) (acceptedCount int, err error)
+	// GetParticipants returns those of the executed state. It may be nil, and must not block.
+	GetParticipants func() *protocol.Participants
 	// HandleQuery may be nil. Each call runs on its own goroutine.
 	HandleQuery QueryHandler
 	// HandleArchiveQuery gets the queries for which HandleQuery returns query.ErrNeedsArchive.
@@ -67,8 +70,10 @@ type Frontend struct {
 	config     Config
 	endpoint   *handshake.Endpoint
 	membership atomic.Pointer[membership]
-	admission  *admission
-	router     *router
+	// admission serves the members with a replica.
+	admission    *admission
+	participants *participantGroup
+	router       *router
 	// refusesOutdatedClients is set by RefuseOutdatedClients, and never cleared.
 	refusesOutdatedClients atomic.Bool
 	// goroutines holds every goroutine but those of the acceptor.
@@ -78,6 +83,8 @@ type Frontend struct {
 // New returns a Frontend that does nothing until Run.
 func New(config Config) (*Frontend, error) {
 	f := &Frontend{config: config}
+	f.admission = newAdmission(&f.config, &f.Counters, f.getEpochs)
+	f.participants = newParticipantGroup(f)
 	f.membership.Store(&membership{})
 	f.EnterEpoch(protocol.NewEpochs(config.Committee))
 	var err error
@@ -85,7 +92,6 @@ func New(config Config) (*Frontend, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.admission = newAdmission(&f.config, &f.Counters, f.getEpochs)
 	f.router = newRouter(&f.Counters)
 	return f, nil
 }
@@ -94,6 +100,8 @@ func New(config Config) (*Frontend, error) {
 // block once ctx has ended.
 func (f *Frontend) Run(ctx context.Context, clientListener listener.TCPSource) {
 	f.goroutines.Go(func() { f.admission.run(ctx) })
+	f.goroutines.Go(func() { f.participants.admission.run(ctx) })
+	f.goroutines.Go(func() { f.closeRetiredParticipants(ctx) })
 	f.goroutines.Go(func() { f.router.run(ctx) })
 	f.goroutines.Go(func() { f.closeIdleConnections(ctx) })
 	acceptor := link.Acceptor{
@@ -102,13 +110,15 @@ func (f *Frontend) Run(ctx context.Context, clientListener listener.TCPSource) {
 		Authenticate: func(handshakeContext context.Context, tcp *net.TCPConn) func() {
 			var key protocol.KeyID
 			authenticated, hello, err := f.endpoint.Accept(handshakeContext, tcp, func(publicKey signing.PublicKey) (isKnown bool) {
-				key, isKnown = f.membership.Load().keyIDs[publicKey]
+				key, isKnown = f.findKey(publicKey)
 				return isKnown
 			})
 			if err != nil {
 				f.Counters.RejectedConnections.Add(1)
 			} else if authenticated != nil {
-				accepted := &connection{link: authenticated, key: key, epoch: hello.Epoch, outdated: handshake.FindOutdatedRelease(hello)}
+				accepted := &connection{
+					link: authenticated, key: key, publicKey: signing.PublicKey(authenticated.RemoteKey()), epoch: hello.Epoch, outdated: handshake.FindOutdatedRelease(hello),
+				}
 				// A new goroutine does not keep the large stack of the handshake.
 				f.goroutines.Go(func() { f.serveConnection(ctx, accepted) })
 			}
@@ -134,7 +144,7 @@ func (f *Frontend) HandleReplies(replies []protocol.Reply) {
 
 func (f *Frontend) closeIdleConnections(ctx context.Context) {
 	for wait.Sleep(ctx, clientapi.IdleTimeout) == nil {
-		for _, m := range f.listMembers() {
+		for _, m := range slices.Concat(f.listMembers(), f.participants.listMembers()) {
 			m.closeIdleConnections()
 		}
 	}

@@ -1,14 +1,14 @@
 package frontend
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
-
-	"mirova.example/viewsync/internal/protocol"
 )
 
 // Budgets of one member, over all its keys and connections.
@@ -35,52 +35,70 @@ var errConnectionRefused = errors.New("the member is at its connection limit, or
 // member holds the budgets of one member.
 type member struct {
 	counters *Counters
-	input    *rate.Limiter
-	readSize *semaphore.Weighted
+	// Participants share admission, input and output. Each has its own reservedInput, which is nil for other members.
+	admission            *admission
+	input, reservedInput *rate.Limiter
+	output               *outputBudget
+	subscriptionLimit    int
+	readSize             *semaphore.Weighted
 	// Queries that need the archive have their own queue, so a stalled archive delays no other query.
 	queries, archiveQueries *queryQueue
 	// outdatedClient is the result of Frontend.GetOutdatedClient.
 	outdatedClient atomic.Pointer[OutdatedClient]
 
 	mutex           sync.Mutex
-	committee       *protocol.Committee
 	connectionLimit int
 	connections     map[*connection]struct{}
-	// outputSize is the sum of the connections' outputSize, an upper bound of what they have queued.
-	outputSize int
 
 	// The admission mutex guards queue, and the router mutex guards subscriptionCount.
 	queue             memberQueue
 	subscriptionCount int
 }
 
-func newMember(counters *Counters) *member {
+func newMember(counters *Counters, admission *admission) *member {
 	return &member{
-		counters:       counters,
-		input:          rate.NewLimiter(inputRate, inputBurst),
-		readSize:       semaphore.NewWeighted(readSizeLimit),
-		queries:        newQueryQueue(queryLimit),
-		archiveQueries: newQueryQueue(archiveQueryLimit),
-		connections:    make(map[*connection]struct{}),
+		counters:          counters,
+		admission:         admission,
+		output:            newOutputBudget(counters, outputLimit),
+		subscriptionLimit: subscriptionLimit,
+		input:             rate.NewLimiter(inputRate, inputBurst),
+		readSize:          semaphore.NewWeighted(readSizeLimit),
+		queries:           newQueryQueue(queryLimit),
+		archiveQueries:    newQueryQueue(archiveQueryLimit),
+		connections:       make(map[*connection]struct{}),
 	}
 }
 
-func (m *member) enterEpoch(committee *protocol.Committee, connectionLimit int) {
+func (m *member) setConnectionLimit(limit int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.committee, m.connectionLimit = committee, connectionLimit
+	m.connectionLimit = limit
+}
+
+// waitForInput charges size bytes to the member's input rate.
+func (m *member) waitForInput(ctx context.Context, size int) error {
+	if m.reservedInput != nil && m.reservedInput.AllowN(time.Now(), size) {
+		return nil
+	}
+	return m.input.WaitN(ctx, size)
+}
+
+// closeConnections closes the connections that isSelected accepts.
+func (m *member) closeConnections(isSelected func(*connection) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for c := range m.connections {
-		if committee.ClientKeys[c.key].IsRetired {
+		if isSelected(c) {
 			c.link.Abort()
 		}
 	}
 }
 
 // addConnection returns errConnectionRefused or c.outdated if it does not add c.
-func (m *member) addConnection(c *connection, refusesOutdatedClients *atomic.Bool) error {
+func (m *member) addConnection(c *connection, isKeyRetired func(*connection) bool, refusesOutdatedClients *atomic.Bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.connections) >= m.connectionLimit || m.committee.ClientKeys[c.key].IsRetired {
+	if len(m.connections) >= m.connectionLimit || isKeyRetired(c) {
 		return errConnectionRefused
 	}
 	if c.outdated != nil && refusesOutdatedClients.Load() {
@@ -93,52 +111,18 @@ func (m *member) addConnection(c *connection, refusesOutdatedClients *atomic.Boo
 
 func (m *member) removeConnection(c *connection) {
 	c.link.Close()
+	m.output.chargeOutput(c)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.updateOutputSize(c)
 	delete(m.connections, c)
 	m.counters.Connections.Add(-1)
 }
 
 // closeIdleConnections closes the connections that received nothing since the previous call.
 func (m *member) closeIdleConnections() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for c := range m.connections {
-		receivedSize := c.link.ReceivedSize()
-		if receivedSize == c.checkedReceivedSize {
-			c.link.Abort()
-		}
-		c.checkedReceivedSize = receivedSize
-	}
-}
-
-// chargeOutput accounts for what c has queued. Over the limit, it closes the connections with the
-// most unread output until half the limit is free.
-func (m *member) chargeOutput(c *connection) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.updateOutputSize(c); m.outputSize <= outputLimit {
-		return
-	}
-	for {
-		largest := c
-		for candidate := range m.connections {
-			if m.updateOutputSize(candidate); candidate.outputSize > largest.outputSize {
-				largest = candidate
-			}
-		}
-		if m.outputSize <= outputLimit/2 {
-			return
-		}
-		m.counters.SlowReaders.Add(1)
-		largest.link.Abort()
-		m.updateOutputSize(largest)
-	}
-}
-
-func (m *member) updateOutputSize(c *connection) {
-	size := c.link.QueuedSize()
-	m.outputSize += size - c.outputSize
-	c.outputSize = size
+	m.closeConnections(func(c *connection) bool {
+		previousSize := c.checkedReceivedSize
+		c.checkedReceivedSize = c.link.ReceivedSize()
+		return c.checkedReceivedSize == previousSize
+	})
 }

@@ -21,7 +21,7 @@ func (f *Frontend) RefuseOutdatedClients() {
 	// addConnection reads the flag under the member's mutex, so each connection is either refused there or closed here.
 	f.refusesOutdatedClients.Store(true)
 	for _, m := range f.listMembers() {
-		m.closeOutdatedConnections()
+		m.closeConnections(func(c *connection) bool { return c.outdated != nil })
 	}
 }
 
@@ -32,16 +32,6 @@ func (f *Frontend) GetOutdatedClient(member protocol.MemberID) *OutdatedClient {
 		return nil
 	}
 	return members[member].outdatedClient.Load()
-}
-
-func (m *member) closeOutdatedConnections() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for c := range m.connections {
-		if c.outdated != nil {
-			c.link.Abort()
-		}
-	}
 }
 
 // refuseConnection closes a connection for which addConnection returned cause.

@@ -77,10 +77,11 @@ func (c *connection) answerQuery(ctx context.Context, message *clientapi.Query, 
 }
 
 // sendResponse sends data in parts, each once the previous ones have nearly left the queue. A large
-// response therefore neither counts as unread output nor holds up replies.
+// response therefore neither counts as unread output nor holds up replies. That of a participant is queued
+// at once, since their shared output budget must cover everything that they leave unread.
 func (c *connection) sendResponse(ctx context.Context, id uint64, data []byte) error {
 	for isLast := false; !isLast; {
-		for delay := firstDrainDelay; c.link.QueuedSize() > 2*clientapi.MaxResponsePartSize; delay = min(2*delay, maxDrainDelay) {
+		for delay := firstDrainDelay; !c.key.IsParticipant() && c.link.QueuedSize() > 2*clientapi.MaxResponsePartSize; delay = min(2*delay, maxDrainDelay) {
 			if err := wait.Sleep(ctx, delay); err != nil {
 				return err
 			}

@@ -141,8 +141,8 @@ func (r *router) addSubscription(subscriber *subscription) (recentReplies, error
 	if others := r.subscribers[subscriber.id]; len(others) == subscriberLimit {
 		r.removeSubscription(others[0])
 	}
-	if c.member.subscriptionCount == subscriptionLimit {
-		return recentReplies{}, fmt.Errorf("%w: the member has %d subscriptions already", errInvalidInput, subscriptionLimit)
+	if c.member.subscriptionCount == c.member.subscriptionLimit {
+		return recentReplies{}, fmt.Errorf("%w: the member has %d subscriptions already", errInvalidInput, c.member.subscriptionLimit)
 	}
 	if c.subscriptions == nil {
 		c.subscriptions = make(map[uint32]*subscription)

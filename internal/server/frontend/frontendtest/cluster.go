@@ -95,7 +95,8 @@ func (c *Cluster) ReadReplicaKey(member int) ed25519.PrivateKey {
 func (c *Cluster) StartReplica(id int) {
 	started, err := frontend.New(frontend.Config{
 		Committee: c.Config.ToProtocol(), ReplicaKey: c.ReadReplicaKey(id), Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
-		Submit: func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
+		GetParticipants: c.executor.GetParticipants,
+		Submit:          func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
 	})
 	require.NoError(c.t, err)
 	listener, err := net.Listen("tcp", c.Config.Replicas[id].ClientAddress)

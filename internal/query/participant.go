@@ -1,0 +1,179 @@
+package query
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	// MaxParticipantPageBytes replaces MaxPageBytes in the answers to a participant.
+	MaxParticipantPageBytes = 64 << 10
+	// followInterval is the least time between two reads of a participant that waits for new blocks.
+	followInterval = 150 * time.Millisecond
+	// headSequence stands for the last block that a replica has executed.
+	headSequence protocol.Sequence = math.MaxInt64
+)
+
+// LinkedHistory holds the instructions that concern a participant in a range of blocks. See application.Link.
+type LinkedHistory struct {
+	// Last ends the range. It is below Request.First if the replica has executed none of it.
+	Last protocol.Sequence
+	// Next is the participant's last block before this page, or 0 if that is below Request.First.
+	Next protocol.Sequence
+	// Entries holds all that concern the participant in the blocks after Next, in ascending order.
+	Entries []Entry
+}
+
+// Code implements protocol.Codable.
+func (h *LinkedHistory) Code(c *protocol.Codec) {
+	protocol.Uint64(c, &h.Last)
+	protocol.Uint64(c, &h.Next)
+	protocol.List(c, &h.Entries, maxPageEntries)
+}
+
+// ParticipantPage holds consecutive participants.
+type ParticipantPage struct {
+	// CallerKey is the number of the key that asked.
+	CallerKey protocol.KeyID
+	Entries   []*protocol.Participant
+}
+
+// Code implements protocol.Codable.
+func (p *ParticipantPage) Code(c *protocol.Codec) {
+	protocol.Uint16(c, &p.CallerKey)
+	protocol.PointerList(c, &p.Entries, protocol.MaxParticipants)
+}
+
+// ReadParticipants returns up to count participants from index first on, and at least one unless there is none. f+1
+// replicas agree on the page, which may be stale; see RaiseMinimumSequence.
+func (r *Reader) ReadParticipants(ctx context.Context, first, count int) (*ParticipantPage, error) {
+	answer, err := r.fetchStableAnswer(ctx, Request{Kind: KindParticipants, Index: uint32(first), Listing: uint64(count)})
+	if err != nil {
+		return nil, fmt.Errorf("read the participants: %w", err)
+	}
+	page := &ParticipantPage{}
+	return page, protocol.Decode(answer, page)
+}
+
+// ListParticipants returns every participant, past and present, in order of admission.
+func (r *Reader) ListParticipants(ctx context.Context) (participants []*protocol.Participant, _ error) {
+	for r.GetEpochs().Latest().Version >= protocol.Version5 {
+		page, err := r.ReadParticipants(ctx, len(participants), protocol.MaxParticipants)
+		if err != nil || len(page.Entries) == 0 {
+			return participants, err
+		}
+		participants = append(participants, page.Entries...)
+	}
+	return nil, nil
+}
+
+// IsParticipant reports whether the reader's member has no replica. It then cannot read blocks, and ReadEntries
+// returns only the instructions that concern it.
+func (r *Reader) IsParticipant() bool { return r.links != nil }
+
+// linkCache is what a participant's reader remembers of the links between its blocks, which lead only backwards.
+type linkCache struct {
+	mutex sync.Mutex
+	// pageEnds holds blocks that concern the participant, about one for each page, in ascending order.
+	pageEnds []protocol.Sequence
+	// followTime is when the latest read that waits for new blocks began.
+	followTime time.Time
+}
+
+// findPageEnd returns the lowest known block from first on that concerns the participant, or else headSequence.
+func (l *linkCache) findPageEnd(first protocol.Sequence) protocol.Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index, _ := slices.BinarySearch(l.pageEnds, first); index < len(l.pageEnds) {
+		return l.pageEnds[index]
+	}
+	return headSequence
+}
+
+func (l *linkCache) addPageEnd(sequence protocol.Sequence) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index, exists := slices.BinarySearch(l.pageEnds, sequence); !exists {
+		l.pageEnds = slices.Insert(l.pageEnds, index, sequence)
+	}
+}
+
+// waitToFollow spaces the reads at the head. Each costs f+1 queries, and thousands of participants may follow.
+func (l *linkCache) waitToFollow(ctx context.Context) error {
+	l.mutex.Lock()
+	delay := max(followInterval-time.Since(l.followTime), 0)
+	if delay == 0 || time.Until(l.followTime) <= 0 {
+		l.followTime = time.Now().Add(delay)
+	} else {
+		delay = time.Until(l.followTime)
+	}
+	l.mutex.Unlock()
+	return wait.Sleep(ctx, delay)
+}
+
+// readLinkedEntries is ReadEntries for a participant. It follows the links down to block first, and keeps the ends of
+// the pages that it passes, so that a reader in ascending order reads each page at most twice.
+func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Sequence) ([]Entry, protocol.Sequence, error) {
+	for {
+		pageEnd := last
+		if first < last {
+			pageEnd = r.links.findPageEnd(first)
+		}
+		isFollowing := pageEnd == headSequence && last >= headSequence
+		if isFollowing {
+			if err := r.links.waitToFollow(ctx); err != nil {
+				return nil, 0, err
+			}
+		}
+		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, isFollowing)
+		switch {
+		case err != nil:
+			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
+		case page.Last < first:
+		case page.Next >= first:
+			r.links.addPageEnd(page.Next)
+		default:
+			entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Sequence > last })
+			return entries, min(page.Last, last) + 1, nil
+		}
+	}
+}
+
+// fetchLinkedHistory returns a page whose digest f+1 replicas confirm. With acceptsNoBlock, it may instead return an
+// empty page that ends before first.
+func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Sequence, acceptsNoBlock bool) (*LinkedHistory, error) {
+	request := Request{Kind: KindLinkedHistory, First: first, Last: last}
+	return fetchAnswer(ctx, r, request, func(ctx context.Context, _ protocol.MemberID, answer []byte) (*LinkedHistory, error) {
+		page := &LinkedHistory{}
+		switch err := protocol.Decode(answer, page); {
+		case err != nil:
+			return nil, err
+		case page.Last < first && acceptsNoBlock:
+			return &LinkedHistory{}, nil
+		case page.Last < first || last != headSequence && page.Last != last:
+			return nil, fmt.Errorf("the page of blocks %d to %d ends at block %d", first, last, page.Last)
+		}
+		digest, err := r.fetchAgreedHash(ctx, Request{Kind: KindLinkedHistoryDigest, First: first, Last: page.Last})
+		if err == nil && sha256.Sum256(answer) != digest {
+			err = fmt.Errorf("the page of blocks %d to %d does not have the agreed digest", first, page.Last)
+		}
+		return page, err
+	})
+}
+
+// FindEntry returns the element of entries at index of their block, or nil. entries is from ReadEntries for one block.
+func FindEntry(entries []Entry, index uint32) *Entry {
+	offset, exists := slices.BinarySearchFunc(entries, index, func(entry Entry, index uint32) int { return int(entry.Index) - int(index) })
+	if !exists {
+		return nil
+	}
+	return &entries[offset]
+}
