@@ -88,7 +88,8 @@ func TestReleasedBuildResumesAfterAnUpgradeWithAVersionLimit(t *testing.T) {
 	for _, id := range c.ListIDs() {
 		c.restartReplica(id, false)
 	}
-	require.Equal(t, c.runRelease(member, "statement --date current"), statement)
+	// This build's statement has further columns after those of the release.
+	requireStoredColumns(t, statement, writeTemporaryFile(t, c.runRelease(member, "statement --date current")))
 	requireContains(t, c.runRelease(member, newSubmitCommand("absent")), "absent,settled,", ",false\n")
 	requireRepeats := func(runCommand func(member int, line string) string) {
 		t.Helper()
