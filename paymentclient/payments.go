@@ -42,6 +42,9 @@ type Outcome struct {
 	Time     time.Time
 	// BusinessDay is the day whose statement has the payment. It is 0 where Time is, and for an undated payment of protocol version 2.
 	BusinessDay payment.Date
+	// Reservation is where the payment was reserved, or zero. PayeeReason is the code of a payee that has rejected it, or empty.
+	Reservation payment.Position
+	PayeeReason string
 }
 
 func convertOutcome(received api.Outcome) Outcome {
@@ -49,7 +52,19 @@ func convertOutcome(received api.Outcome) Outcome {
 	if received.Position != nil {
 		outcome.Sequence, outcome.Index = uint64(received.Sequence), int(received.Index)
 	}
+	if received.Reservation != nil {
+		outcome.Reservation = convertPosition(*received.Reservation)
+		outcome.PayeeReason = received.PayeeReason
+	}
 	return outcome
+}
+
+func convertOutcomes(received []api.Outcome) []Outcome {
+	outcomes := make([]Outcome, len(received))
+	for index := range outcomes {
+		outcomes[index] = convertOutcome(received[index])
+	}
+	return outcomes
 }
 
 // Pay returns the outcome of transfer once it is saved. A rejection is an outcome, not an error.
@@ -58,7 +73,8 @@ func (c *Client) Pay(ctx context.Context, transfer payment.Transfer) (Outcome, e
 	callCount := c.payCallCount.Add(1)
 	defer c.payCallCount.Add(-1)
 	mayHaveExecuted := false
-	if callCount >= minStreamedCalls {
+	// A stream responds in order, so a payment that waits for its payee would delay the others.
+	if callCount >= minStreamedCalls && !transfer.RequiresAcceptance {
 		outcome, err := c.streamTransfer(ctx, transfer)
 		if err == nil {
 			return outcome, nil
@@ -96,9 +112,6 @@ func validateTransfer(transfer *payment.Transfer) error {
 	if name := transfer.FindDetail(); name != "" {
 		return &payment.FieldError{Field: name, Problem: "is not supported by the gateway's API"}
 	}
-	if transfer.RequiresAcceptance {
-		return &payment.FieldError{Field: "requires_acceptance", Problem: "is not supported by the gateway's API"}
-	}
 	return transfer.Validate()
 }
 
@@ -134,11 +147,7 @@ func (c *Client) sendBatch(ctx context.Context, batch api.Batch) ([]Outcome, err
 	if err := c.sendTransfers(ctx, api.NewBatchRequest(encoded, &result), batch.Payments...); err != nil {
 		return nil, err
 	}
-	outcomes := make([]Outcome, len(batch.Payments))
-	for index := range outcomes {
-		outcomes[index] = convertOutcome(result.Outcomes[index])
-	}
-	return outcomes, nil
+	return convertOutcomes(result.Outcomes), nil
 }
 
 // OpenAccount opens an account with a zero balance. It succeeds if the member already owns it.

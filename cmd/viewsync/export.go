@@ -37,7 +37,7 @@ func newExportCommand() *cobra.Command {
   accounts  account,member,balance,member_name,status as of one point in the order; the balance is in minor units
   payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,
             reference,purpose,date,uetr,end_to_end_id,instruction_id,transaction_id,
-            expected_creditor_member,checksum,expires_at; the amount is a decimal
+            expected_creditor_member,checksum,expires_at,requires_acceptance; the amount is a decimal
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv

@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, command.CommandPath())
 	})
 	root.AddCommand(
+		newAcceptanceCommand(),
 		newAccountsCommand(),
 		newArchiveCommand(),
 		newBenchCommand(),
@@ -37,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newLiquidityCommand(),
 		newLocalCommand(),
 		newMembersCommand(),
+		newPositionCommand(),
 		newPruneCommand(),
 		newReceiptCommand(),
 		ignoreHangups(newReplicaCommand()),

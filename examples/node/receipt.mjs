@@ -7,14 +7,15 @@ import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
 const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20, MAX_PROOF_SIZE = 4 << 20;
-const CANCELLATION_TAG = 17, EXPIRY_TAG = 25, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 15_024;
+const CANCELLATION_TAG = 17, EXPIRY_TAG = 25, DECISION_TAG = 28, TRAILER_TAG = 153, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 15_024;
 const PURPOSES = ["payment", "funding", "defunding", "return"];
 const REASONS = [
   "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",
   "account_limit", "malformed_instruction", "not_paying_session", "future_date", "expired_date", "ambiguous_account",
   "wrong_creditor_member", "creditor_member_required", "invalid_iban", "bank_code_not_owned", "account_blocked",
   "account_closed", "account_not_empty", "liquidity_limit", "return_exceeds_original", "unknown_original",
-  "ambiguous_original", "cancelled", "expired",
+  "ambiguous_original", "cancelled", "expired", "wrong_envelope_key", "unreadable_envelope", "reserved",
+  "rejected_by_payee", "payee_offline", "reservation_limit", "invalid_deadline",
 ];
 // Each country of a packed IBAN, with the length of its IBANs.
 const IBAN_FORMATS = `AD24 AE23 AL28 AT20 AZ28 BA20 BE16 BG22 BH22 BI27 BR29 BY28 CH21 CR22 CY28 CZ24 DE22 DJ27 DK18 DO28 EE20 EG29 ES24
@@ -190,6 +191,13 @@ function decodeInstruction(cluster, data) {
     return { ...payment, reference: reader.readText(reader.remainingSize) };
   }
   if (flags === CANCELLATION_TAG || flags === EXPIRY_TAG) flags = reader.readNumber(1);
+  if (flags === DECISION_TAG) {
+    // The result repeats the reservation's sequence and index, and the code of a rejection.
+    reader.readVarint();
+    reader.readVarint();
+    if (reader.readNumber(1) === 1) reader.readFixed(4);
+    flags = reader.readNumber(1);
+  }
   assert(flags >= 96 || (flags >= 65 && flags <= 67), "the instruction is not a payment");
   if (flags < 96) {
     payment.purpose = PURPOSES[flags - 64];
@@ -215,16 +223,22 @@ function decodeInstruction(cluster, data) {
     if (flags & (4 << index)) payment[name] = readIdentifier(reader, payment.id);
   });
   if (flags & 64) reader.readFixed(reader.readNumber(1));
+  if (isCompact && flags & 128) payment.requires_acceptance = true;
   if (compactFlags & 8) payment.expires_at = formatTime(reader.readLittleEndian(6) * 1_000_000n);
   return { ...payment, reference: reader.readText(reader.remainingSize) };
 }
 
-function decodeResult(data) {
+function decodeResult(data, isDecision) {
   const reader = new ByteReader(data), fields = { 129: 0, 130: 0 };
   if (data[0] < 128) Object.assign(fields, { 129: reader.readNumber(1), 130: Number(reader.readLittleEndian(reader.remainingSize)) });
-  while (reader.remainingSize > 1) fields[reader.readNumber(1)] = Number(reader.readVarint());
-  if (fields[129] === 0) return { status: "settled", creditor_member: fields[130] };
-  return { status: fields[129] === 11 ? "unknown" : "rejected", reason: REASONS[fields[129]] };
+  while (reader.remainingSize > 1 && data[reader.offset] !== TRAILER_TAG) fields[reader.readNumber(1)] = Number(reader.readVarint());
+  assert(REASONS[fields[129]] !== "reserved" && isDecision === 176 in fields, "the result is not a final outcome");
+  const outcome = fields[129] === 0
+    ? { status: "settled", creditor_member: fields[130] }
+    : { status: fields[129] === 11 ? "unknown" : "rejected", reason: REASONS[fields[129]] };
+  if (!isDecision) return outcome;
+  if (179 in fields) outcome.payee_reason = String.fromCharCode(...[0, 8, 16, 24].map((shift) => (fields[179] >>> shift) & 255));
+  return { ...outcome, creditor_member: fields[130], member: fields[178] ?? 0, reservation: { sequence: fields[176], index: fields[177] ?? 0 } };
 }
 
 // Returns the cancelled payment if transfer is a cancellation of protocol version 4, and otherwise transfer.
@@ -295,7 +309,7 @@ export function verifyReceipt(cluster, text) {
     }),
   }, (_, f) => f + 1);
 
-  const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction), ...decodeResult(result) };
+  const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction), ...decodeResult(result, instruction[0] === DECISION_TAG) };
   if (time !== 0n) signed.time = formatTime(time);
   assert.deepEqual(payment, payment.reason === "cancelled" ? restoreCancelledPayment(signed) : signed);
   return payment;

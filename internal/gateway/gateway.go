@@ -15,6 +15,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/acceptance"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/dispatch"
@@ -70,6 +71,7 @@ type Gateway struct {
 	statements    *statement.Source
 	incoming      *incomingindex.Index
 	returns       *returns.Resolver
+	acceptance    *acceptance.Service
 
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
@@ -135,9 +137,10 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
 		UncleanLiquidity: uncleanLiquidity,
 	})
+	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
 	g.server, err = httpserver.Listen(httpserver.Config{
 		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,
-		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Statements: g.statements, Checkpoints: g.checkpoints,
+		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Acceptance: g.acceptance, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
 		UncleanLiquidity: uncleanLiquidity,
 		AccessLog:        access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
@@ -177,6 +180,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.incoming.Run(ctx, newWarning("gateway_incoming_index_failing", time.Minute)) },
 		func() { g.returns.Predecessors.Run(ctx, newWarning("gateway_predecessor_index_failing", time.Minute)) },
 		func() { g.returns.Version2Returns.Run(ctx) },
+		func() { g.acceptance.Run(ctx, newWarning("gateway_reservations_overdue", time.Minute)) },
 		func() { g.checkpoints.Run(ctx) },
 		func() { g.statements.FillIndex(ctx, g.newOwnReader()) },
 		func() { g.watchOrdering(ctx) },

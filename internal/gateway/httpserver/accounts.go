@@ -172,6 +172,9 @@ func (s *Server) describeAccount(x *exchange, accountID string, result payment.R
 	}
 	if x.hasScope(access.ScopeReadOwn) {
 		account.Balance = s.Currency.FormatAmount(result.Balance)
+		if result.ReservedAmount != 0 {
+			account.Reserved = s.Currency.FormatAmount(result.ReservedAmount)
+		}
 	}
 	return account
 }

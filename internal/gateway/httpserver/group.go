@@ -115,10 +115,19 @@ func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows
 	headers := map[int]*poller.ResponseHeader{}
 	var encoder api.OutcomeEncoder
 	var body []byte
-	term.SubmitEach(ctx, rows, &g.common.attempt, func(index int, result *dispatch.Outcome, err error) {
+	// reserved is nil unless a payment is reserved. It then has an element for each row.
+	var reserved []dispatch.Outcome
+	report := func(index int, result *dispatch.Outcome, err error) {
 		request := members[index].request
 		if err != nil {
 			g.handleError(ctx, request, err)
+			return
+		}
+		if result.Record.IsReserved() {
+			if reserved == nil {
+				reserved = make([]dispatch.Outcome, len(rows))
+			}
+			reserved[index] = *result
 			return
 		}
 		outcome := newOutcome(members[index].paymentID, result)
@@ -131,7 +140,11 @@ func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows
 		}
 		body = append(encoder.AppendOutcome(body[:0], &outcome), '\n')
 		g.sendResponse(request, status, headers[status], body)
-	})
+	}
+	term.SubmitEach(ctx, rows, &g.common.attempt, report)
+	if reserved != nil {
+		g.server.Acceptance.WaitForEach(ctx, term, reserved, report)
+	}
 }
 
 func (g *paymentGroup) handleError(ctx context.Context, request *poller.Request, err error) {

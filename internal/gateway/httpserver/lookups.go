@@ -53,7 +53,7 @@ func parseLookup(request *http.Request) (*lookup, error) {
 
 func (s *Server) findPayment(ctx context.Context, x *exchange, selected *lookup) (dispatch.Outcome, error) {
 	if x.route.Term == nil {
-		if record := s.Elector.FindUndatedRecord(ctx, selected.subject); record != nil {
+		if record := s.Elector.FindUndatedRecord(ctx, selected.subject); record != nil && !record.IsReserved() {
 			return dispatch.Outcome{State: dispatch.StateRepeated, Record: record}, nil
 		}
 	}
@@ -62,6 +62,9 @@ func (s *Server) findPayment(ctx context.Context, x *exchange, selected *lookup)
 		return dispatch.Outcome{}, err
 	}
 	found, err := term.Lookup(ctx, selected.subject, selected.isFencing && selected.violation == nil)
+	if found.Record.IsReserved() {
+		found = dispatch.Outcome{State: dispatch.StatePending, PendingID: dispatch.DecodeTransfer(found.Record).ID}
+	}
 	if err != nil || found.State != dispatch.StatePending || !selected.isFencing {
 		return found, err
 	}

@@ -399,6 +399,69 @@ paths:
         "412": {$ref: "#/components/responses/StaleFence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/acceptance:
+    put:
+      operationId: setAcceptance
+      x-scope: administer
+      summary: Set what happens to incoming payments that require acceptance
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Acceptance"}
+      responses:
+        "200":
+          description: The mode is in force.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Acceptance"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/decisions:
+    post:
+      operationId: submitDecisions
+      x-scope: pay
+      summary: Accept or reject reserved payments, and wait for their final outcomes
+      description: |
+        The first decision on a payment counts, so the request is safe to repeat. An acceptance after the deadline gets
+        expired. One invalid decision refuses the whole request.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Decisions"}
+      responses:
+        "200":
+          description: The final outcome of each payment, in the order of the decisions.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DecisionOutcomes"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/position:
+    get:
+      operationId: getPosition
+      x-scope: read-own
+      summary: Get the member's balance, reservations and net position of the day
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: It reflects every payment that was saved before the call.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/MemberPosition"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/business-day:
     get:
       operationId: getCurrentDay
@@ -452,6 +515,7 @@ paths:
         - $ref: "#/components/parameters/fromIndex"
         - $ref: "#/components/parameters/fingerprint"
         - $ref: "#/components/parameters/incoming"
+        - $ref: "#/components/parameters/reserved"
         - name: follow
           in: query
           description: Waits for new payments, instead of ending after those saved before the call.
@@ -480,6 +544,7 @@ paths:
         - $ref: "#/components/parameters/fromIndex"
         - $ref: "#/components/parameters/fingerprint"
         - $ref: "#/components/parameters/incoming"
+        - $ref: "#/components/parameters/reserved"
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
@@ -652,6 +717,11 @@ components:
       in: query
       description: The cluster that reported from_sequence and from_index. It is required to start after the first position.
       schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+    reserved:
+      name: reserved
+      in: query
+      description: Selects the payments that wait for this member's decision, in place of final outcomes. It excludes incoming.
+      schema: {type: boolean, default: false}
     incoming:
       name: incoming
       in: query
@@ -676,7 +746,7 @@ components:
       schema: {type: string, format: date}
   responses:
     Pending:
-      description: The gateway has accepted the payment and is waiting for the cluster.
+      description: The gateway has accepted the payment and is waiting for the cluster, or for the payee's decision.
       headers:
         Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
       content:
@@ -815,8 +885,13 @@ components:
         - expired_date
         - cancelled
         - expired
+        - rejected_by_payee
+        - payee_offline
+        - reservation_limit
+        - invalid_deadline
+        - not_reserved
     CreditorMember:
-      description: The owner of the creditor of a settled payment, or of the debtor of a defunding.
+      description: The owner of the creditor of a payment that has settled or been reserved, or of the debtor of a defunding.
       type: integer
     Sequence:
       description: The number of a block, from 1.
@@ -879,6 +954,93 @@ components:
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
         expires_at: {$ref: "#/components/schemas/Deadline"}
+        requires_acceptance: {$ref: "#/components/schemas/RequiresAcceptance"}
+    RequiresAcceptance:
+      type: boolean
+      description: |
+        If the creditor's member has the manual mode, the amount is reserved until it decides, and the call waits for that.
+        It needs an expires_at that is at most 60 s ahead.
+    PayeeReason:
+      type: string
+      pattern: "^[A-Z0-9]{4}$"
+      description: The code with which the payee has rejected the payment.
+      example: AC04
+    Reservation:
+      description: Where the payment was reserved. The position of a final outcome is that of the decision or release.
+      type: object
+      required: [sequence, index]
+      properties:
+        sequence: {$ref: "#/components/schemas/Sequence"}
+        index: {$ref: "#/components/schemas/Index"}
+    AcceptanceMode:
+      type: string
+      enum: [automatic, manual, offline]
+      description: A payment that requires acceptance settles at once, is reserved for a decision, or is rejected at once.
+    Acceptance:
+      type: object
+      additionalProperties: false
+      required: [mode]
+      properties:
+        mode: {$ref: "#/components/schemas/AcceptanceMode"}
+    Decision:
+      description: It names a payment by the position of its event in the stream of reserved payments.
+      type: object
+      additionalProperties: false
+      required: [sequence, index, accept]
+      properties:
+        sequence: {$ref: "#/components/schemas/Sequence"}
+        index: {$ref: "#/components/schemas/Index"}
+        accept: {type: boolean}
+        reason: {$ref: "#/components/schemas/PayeeReason"}
+    Decisions:
+      type: object
+      additionalProperties: false
+      required: [decisions]
+      properties:
+        decisions:
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items: {$ref: "#/components/schemas/Decision"}
+    DecisionOutcome:
+      description: A position at which nothing was reserved for this member has the status unknown, the reason not_reserved and an empty id.
+      type: object
+      required: [id, status, reservation, repeated]
+      properties:
+        id: {type: string, description: The payer's ID of the payment.}
+        status: {type: string, enum: [settled, rejected, unknown]}
+        reason: {$ref: "#/components/schemas/Reason"}
+        creditor_member: {$ref: "#/components/schemas/CreditorMember"}
+        reservation: {$ref: "#/components/schemas/Reservation"}
+        payee_reason: {$ref: "#/components/schemas/PayeeReason"}
+        sequence: {$ref: "#/components/schemas/Sequence"}
+        index: {$ref: "#/components/schemas/Index"}
+        time: {$ref: "#/components/schemas/Time"}
+        business_day: {$ref: "#/components/schemas/BusinessDay"}
+        repeated: {type: boolean, description: The payment had its final outcome before this decision.}
+    DecisionOutcomes:
+      type: object
+      required: [outcomes]
+      properties:
+        outcomes:
+          type: array
+          items: {$ref: "#/components/schemas/DecisionOutcome"}
+    MemberPosition:
+      type: object
+      required: [member, business_day, currency, balance, net_position, reserved, reserved_count, incoming_reserved, incoming_reserved_count, acceptance_mode, sequence, index]
+      properties:
+        member: {type: integer}
+        business_day: {type: string, format: date, description: The open day.}
+        currency: {type: string}
+        balance: {type: string, description: "The sum of the member's balances, which includes reserved."}
+        net_position: {type: string, description: "What the member has received from other members on the open day, less what it has paid them."}
+        reserved: {type: string, description: The sum of the member's payments that wait for a decision.}
+        reserved_count: {type: integer}
+        incoming_reserved: {type: string, description: The sum of the payments that wait for this member's decision.}
+        incoming_reserved_count: {type: integer}
+        acceptance_mode: {$ref: "#/components/schemas/AcceptanceMode"}
+        sequence: {$ref: "#/components/schemas/Sequence"}
+        index: {$ref: "#/components/schemas/Index"}
     Deadline:
       type: string
       format: date-time
@@ -904,6 +1066,8 @@ components:
         index: {$ref: "#/components/schemas/Index"}
         time: {$ref: "#/components/schemas/Time"}
         business_day: {$ref: "#/components/schemas/BusinessDay"}
+        reservation: {$ref: "#/components/schemas/Reservation"}
+        payee_reason: {$ref: "#/components/schemas/PayeeReason"}
         repeated:
           type: boolean
           description: At most one outcome of a payment has false, the first for a call that was waiting when it executed.
@@ -943,9 +1107,12 @@ components:
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
         expires_at: {$ref: "#/components/schemas/Deadline"}
-        status: {type: string, enum: [settled, rejected, unknown]}
+        requires_acceptance: {$ref: "#/components/schemas/RequiresAcceptance"}
+        status: {type: string, enum: [settled, rejected, unknown, reserved], description: Only the stream of reserved payments has reserved.}
         reason: {$ref: "#/components/schemas/Reason"}
         creditor_member: {$ref: "#/components/schemas/CreditorMember"}
+        reservation: {$ref: "#/components/schemas/Reservation"}
+        payee_reason: {$ref: "#/components/schemas/PayeeReason"}
     Receipt:
       type: object
       required: [version, cluster, payment, epoch, entry, signatures, epoch_proofs]
@@ -1043,6 +1210,9 @@ components:
         account: {$ref: "#/components/schemas/AccountID"}
         balance:
           description: Absent unless the token has the scope read-own.
+          allOf: [{$ref: "#/components/schemas/Amount"}]
+        reserved:
+          description: The part of balance that waits for the decisions of payees. It is absent if there is none.
           allOf: [{$ref: "#/components/schemas/Amount"}]
         currency: {type: string}
         sequence: {$ref: "#/components/schemas/Sequence"}

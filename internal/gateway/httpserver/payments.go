@@ -158,6 +158,13 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 		return nil, err
 	}
 	results, err := s.dispatchTransfers(ctx, x, submitted)
+	if err == nil && hasReservation(results) {
+		// A payee decides how long this takes, and must not delay other batches.
+		if submitted.releaseBudgets != nil {
+			submitted.releaseBudgets()
+		}
+		err = s.Acceptance.WaitForOutcomes(ctx, x.route.Term, results)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +218,7 @@ func (t *transfers) isSavedExactly(ctx context.Context, term *dispatch.Term, ind
 
 func (s *Server) dispatchTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]dispatch.Outcome, error) {
 	if x.route.Term == nil {
-		if known := s.Elector.FindKnownOutcomes(ctx, submitted.rows); known != nil {
+		if known := s.Elector.FindKnownOutcomes(ctx, submitted.rows); known != nil && !hasReservation(known) {
 			if err := s.Elector.WaitForRevocations(ctx); err != nil {
 				return nil, dispatch.MarkUnknown(err)
 			}

@@ -31,7 +31,15 @@ func (s *Server) getReceipt(ctx context.Context, x *exchange) error {
 	}
 	defer s.receiptCalls.Release(1)
 	return s.servePayment(ctx, x, func(entry *query.Entry, ordered *api.OrderedPayment) (any, error) {
-		return s.issueReceipt(ctx, entry, ordered)
+		if ordered.Reservation == nil {
+			return s.issueReceipt(ctx, entry, ordered)
+		}
+		// Replicas attest the decision, which the outbox lacks.
+		decision, _, err := s.readPaymentAt(ctx, ordered.Position)
+		if err != nil {
+			return nil, err
+		}
+		return s.issueReceipt(ctx, decision, ordered)
 	})
 }
 

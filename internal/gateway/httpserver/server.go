@@ -19,6 +19,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/acceptance"
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/dispatch"
@@ -82,6 +83,7 @@ type Config struct {
 	Reader      *query.Reader
 	Elector     *election.Elector
 	Returns     *returns.Resolver
+	Acceptance  *acceptance.Service
 	Statements  *statement.Source
 	Checkpoints *checkpoint.Monitor
 
@@ -107,6 +109,7 @@ type Server struct {
 	receiptCalls   *semaphore.Weighted
 	receiptWorkers *workerpool.Pool
 	batchBytes     *semaphore.Weighted
+	decisionBytes  *semaphore.Weighted
 	decodedBytes   *semaphore.Weighted
 	batchResponses *unsentResponses
 	streamSlots    *semaphore.Weighted
@@ -132,6 +135,7 @@ func Listen(config Config) (*Server, error) {
 		receiptCalls:   semaphore.NewWeighted(int64(config.MaxReceiptRequests)),
 		receiptWorkers: workerpool.New(receiptWorkerCount, receiptsBusy),
 		batchBytes:     semaphore.NewWeighted(batchBudget),
+		decisionBytes:  semaphore.NewWeighted(decisionsBudget),
 		decodedBytes:   semaphore.NewWeighted(decodedBudget),
 		batchResponses: &unsentResponses{maxSize: responseBudget},
 		streamSlots:    semaphore.NewWeighted(maxStreams),
@@ -182,10 +186,13 @@ func (s *Server) listRoutes() []route {
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serveAtPayer: s.getAccount},
 		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serveAtPayer: s.setAccountStatus},
 		{pattern: "POST " + api.LiquidityPath, scope: access.ScopeLiquidity, serveAtPayer: s.moveLiquidity, parameters: fence},
+		{pattern: "PUT " + api.AcceptancePath, scope: access.ScopeAdminister, serve: s.setAcceptance},
+		{pattern: "POST " + api.DecisionsPath, scope: access.ScopePay, serve: s.submitDecisions},
+		{pattern: "GET " + api.PositionPath, scope: access.ScopeReadOwn, serve: s.getPosition},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
-		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "follow"}},
-		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "limit"}},
+		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "follow"}},
+		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "limit"}},
 		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format", "resumable", "cursor"}},
 		{pattern: "GET /v1/status", scope: access.ScopeMonitor, serve: s.getStatus},
 		{pattern: "GET /metrics", scope: access.ScopeMonitor, serve: s.getMetrics},

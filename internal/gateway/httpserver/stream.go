@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -23,6 +24,8 @@ const (
 	// pageInterval is the least time between two small pages. Each page costs f+1 queries.
 	pageInterval   = 50 * time.Millisecond
 	smallPageCount = 1000
+	// reservedPageInterval replaces it where payers wait for the caller's decisions.
+	reservedPageInterval = 5 * time.Millisecond
 	// progressInterval is the longest wait of an idle stream. It leaves a margin to the documented 5 s of silence.
 	progressInterval = 4 * time.Second
 	// headInterval is the time without a block after which a stream asks whether the cluster is really idle.
@@ -41,6 +44,8 @@ type selection struct {
 	// checkCaller returns an error once the caller's token has ended.
 	checkCaller func(context.Context) error
 	start       api.Position
+	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
+	isReserved bool
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
 	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
@@ -70,8 +75,12 @@ func parseBoolean(parameters url.Values, name string) (bool, error) {
 func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serve func(*selection) error) error {
 	start, startError := s.parseStart(parameters)
 	isIncoming, incomingError := parseBoolean(parameters, "incoming")
-	if err := cmp.Or(startError, incomingError); err != nil {
+	isReserved, reservedError := parseBoolean(parameters, "reserved")
+	if err := cmp.Or(startError, incomingError, reservedError); err != nil {
 		return err
+	}
+	if isIncoming && isReserved {
+		return newInvalidError(errors.New("incoming selects settled payments, and cannot be combined with reserved"))
 	}
 	start.Sequence = max(start.Sequence, 1)
 	if !s.streamSlots.TryAcquire(1) {
@@ -85,12 +94,19 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if err := s.checkStart(ctx, start, head); err != nil {
 		return err
 	}
-	selected := &selection{Server: s, start: start, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	selected := &selection{Server: s, start: start, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
 	caller := getCaller(ctx)
 	selected.checkCaller = func(ctx context.Context) error {
 		return cmp.Or(s.Elector.WaitForRevocations(ctx), caller.CheckToken(ctx))
 	}
-	if isIncoming || !canReadAll(ctx) {
+	if isReserved {
+		waiting, head, err := s.Acceptance.OpenWaitingReader(ctx)
+		if err != nil {
+			return err
+		}
+		selected.readEntries = waiting.ReadEntries
+		selected.existingSequence = head
+	} else if isIncoming || !canReadAll(ctx) {
 		selected.readEntries = s.Statements.NewPaymentReader(isIncoming).ReadEntries
 	}
 	return serve(selected)
@@ -117,6 +133,9 @@ func (s *Server) readHead(ctx context.Context) (protocol.Sequence, error) {
 func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, error) {
 	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
 		return nil, nil
+	}
+	if s.isReserved {
+		return api.DecodeReservedEntry(entry, s.Currency)
 	}
 	return api.DecodeEntry(entry, s.Currency)
 }
@@ -211,7 +230,9 @@ func (s *stream) run(ctx context.Context) error {
 		}
 		if isAtHead {
 			timeout = progressInterval
-			if len(entries) < smallPageCount {
+			if s.isReserved {
+				time.Sleep(reservedPageInterval)
+			} else if len(entries) < smallPageCount {
 				time.Sleep(pageInterval)
 			}
 		}

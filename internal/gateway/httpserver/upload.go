@@ -100,7 +100,7 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 		defer cancel()
 		waitStart := time.Now()
 		if b.budget.Acquire(ctx, int64(count)) != nil {
-			return 0, api.NewOverloadedError(fmt.Errorf("batches of %d bytes are in progress", batchBudget))
+			return 0, api.NewOverloadedError(errors.New("too many bytes of such requests are in progress"))
 		}
 		b.waitDuration += time.Since(waitStart)
 	}

@@ -20,7 +20,8 @@ type RecordedRefusal struct {
 // Match is what the outbox holds about one subject.
 type Match struct {
 	// Holder is the payment or cancellation that has used up the identifier, or nil. A record with the exact
-	// spelling of a payment ID takes precedence over one with the same payment.CleanPaymentID.
+	// spelling of a payment ID takes precedence over one with the same payment.CleanPaymentID. A payment that was
+	// reserved has its final outcome, if the outbox holds that.
 	Holder *Record
 	// LatestRefusal is the block of the subject's latest refusal, or 0.
 	LatestRefusal protocol.Sequence
@@ -76,10 +77,14 @@ func (o *Outbox) findDistinct(subjects []payment.Subject, refusalsAfter protocol
 	if err != nil {
 		return nil, err
 	}
+	var reserved []**Record
 	for index := range matches {
 		slices.SortFunc(matches[index].Refusals, compareRefusals)
+		if matches[index].Holder.IsReserved() {
+			reserved = append(reserved, &matches[index].Holder)
+		}
 	}
-	return matches, nil
+	return matches, o.ApplyOutcomes(reserved)
 }
 
 func compareRefusals(first, second RecordedRefusal) int {

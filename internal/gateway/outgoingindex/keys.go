@@ -15,6 +15,7 @@ const (
 	positionKeyPrefix = "\x00"
 	accountKeyPrefix  = "\x01"
 	refusalKeyPrefix  = "\x02"
+	outcomeKeyPrefix  = "\x03"
 )
 
 const uetrLength = 36
@@ -27,7 +28,9 @@ type identifiers struct {
 	uetr string
 	// originalKey is empty unless the record is a return.
 	originalKey string
-	isDated     bool
+	// outcomeKey is set only in a record of payment.KindRecordOutcome, whose other fields are empty.
+	outcomeKey string
+	isDated    bool
 	// refusal is nil for a transfer. Otherwise the other fields are empty.
 	refusal *payment.Refusal
 }
@@ -43,6 +46,9 @@ func (r *Record) getIdentifiers() (identifiers, error) {
 	}
 	if instruction.Kind == payment.KindRefusal {
 		return identifiers{refusal: new(instruction.CopyRefusal())}, nil
+	}
+	if instruction.Kind == payment.KindRecordOutcome {
+		return identifiers{outcomeKey: getOutcomeKey(payment.GetRecordedReservation(r.Instruction))}, nil
 	}
 	keys := identifiers{paymentID: string(instruction.ID), uetr: string(instruction.UETR), isDated: instruction.Date != 0}
 	if instruction.Purpose == payment.PurposeReturn {
@@ -89,7 +95,7 @@ func listKeys(encoded []byte) ([]string, error) {
 	if keys.refusal != nil {
 		keys.paymentID = getLiteralID(record.Instruction)
 	}
-	listed := appendDistinct(nil, keys.paymentID, keys.uetr, keys.originalKey)
+	listed := appendDistinct(nil, keys.paymentID, keys.uetr, keys.originalKey, keys.outcomeKey)
 	return keys.appendSubjectKeys(listed), nil
 }
 

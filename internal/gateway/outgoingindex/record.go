@@ -11,7 +11,7 @@ import (
 
 var errMalformedRecord = errors.New("the record is not an executed transfer or refusal")
 
-// Record is an executed transfer, cancellation or refusal.
+// Record is an executed transfer, cancellation or refusal, or the final outcome of a reservation.
 type Record struct {
 	Sequence protocol.Sequence
 	Index    uint32

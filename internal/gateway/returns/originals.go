@@ -271,6 +271,7 @@ func (e *execution) readBlockOriginals(
 	for _, index := range indexes {
 		summary := positionSummary{day: day, creditorMember: payment.NoMember}
 		if offset := uint64(positions[index].Index); offset < uint64(len(entries)) {
+			api.ResolveDecision(&entries[offset])
 			if settled := incomingindex.DecodeSettled(&entries[offset], day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
 				originals[index].Payment, summary.creditorMember = settled, settled.CreditorMember
 			}

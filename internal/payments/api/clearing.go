@@ -122,11 +122,11 @@ func (p *Payment) IsLiquidity() bool {
 
 // ParseReturn is the inverse of NewReturn. An error begins with the name of a field.
 func (p *Payment) ParseReturn(currency payment.Currency) (*payment.Return, error) {
-	transfer, err := p.parseTransfer(currency)
+	transfer, err := p.ParseTransfer(currency)
 	switch {
 	case err != nil:
 		return nil, err
-	case cmp.Or(p.Creditor, p.UETR, p.EndToEndID, p.InstructionID, p.TransactionID, transfer.FindCompactField()) != "" || p.ExpectedCreditorMember != nil:
+	case cmp.Or(p.Creditor, p.UETR, p.EndToEndID, p.InstructionID, p.TransactionID, transfer.FindCompactField()) != "" || p.ExpectedCreditorMember != nil || p.RequiresAcceptance:
 		return nil, errors.New("purpose is return, which takes only id, original, amount, currency, debtor, reference, return_reason and date")
 	}
 	selector, err := cmp.Or(p.Original, &Original{}).parseSelector(currency)

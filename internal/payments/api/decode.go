@@ -65,7 +65,7 @@ func countPlainBytes(text string) int {
 	return len(text)
 }
 
-// scanner reads the subset of JSON in which a payment has distinct known names, and only strings and unsigned integers as
+// scanner reads the subset of JSON in which a payment has distinct known names, and only strings, booleans and unsigned integers as
 // values. Its methods fail for all other input, valid or not, so json.Unmarshal remains the source of every error message.
 type scanner struct {
 	// text is the unread input.
@@ -163,6 +163,10 @@ func (s *scanner) readValue(field reflect.Value) bool {
 		value, isValid := s.readString()
 		field.SetString(value)
 		return isValid
+	}
+	if field.Kind() == reflect.Bool {
+		field.SetBool(s.consumePrefix("true"))
+		return field.Bool() || s.consumePrefix("false")
 	}
 	rest := strings.TrimLeft(s.text, "0123456789")
 	digits := s.text[:len(s.text)-len(rest)]

@@ -62,6 +62,13 @@ func (e *OutcomeEncoder) AppendOutcome(buffer []byte, outcome *Outcome) []byte {
 	if outcome.BusinessDay != 0 {
 		buffer = appendString(buffer, `,"business_day":`, e.formatDay(outcome.BusinessDay))
 	}
+	if outcome.Reservation != nil {
+		buffer = appendInteger(buffer, `,"reservation":{"sequence":`, uint64(outcome.Reservation.Sequence))
+		buffer = append(appendInteger(buffer, `,"index":`, uint64(outcome.Reservation.Index)), '}')
+	}
+	if outcome.PayeeReason != "" {
+		buffer = appendString(buffer, `,"payee_reason":`, outcome.PayeeReason)
+	}
 	if outcome.Position != nil {
 		buffer = appendInteger(buffer, `,"sequence":`, uint64(outcome.Sequence))
 		buffer = appendInteger(buffer, `,"index":`, uint64(outcome.Index))

@@ -9,8 +9,9 @@ import (
 
 // DecodeTransfer decodes entry into instruction, and reports whether it is the final outcome of a payment of any
 // purpose. Streams, statements, exports and receipts show only those entries: after any other, the same ID can
-// still settle, or has an outcome elsewhere.
+// still settle, or has an outcome elsewhere. It first applies ResolveDecision to entry.
 func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (result payment.Result, isPayment bool, err error) {
+	ResolveDecision(entry)
 	_ = instruction.Interpret(entry.Instruction) // A malformed instruction has no Kind.
 	if instruction.Kind != payment.KindTransfer {
 		return result, false, nil
@@ -21,11 +22,22 @@ func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (resul
 	return result, result.IsFinalFor(&instruction.Fields), nil
 }
 
-// DecodeEntry returns the payment in entry, or nil unless DecodeTransfer reports one.
+// DecodeEntry returns the payment in entry, or nil unless DecodeTransfer reports one. It does not change entry.
 func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
 	var instruction payment.Instruction
+	entry = new(*entry)
 	result, isPayment, err := DecodeTransfer(entry, &instruction)
 	if !isPayment {
+		return nil, err
+	}
+	return NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil
+}
+
+// DecodeReservedEntry returns the payment of an entry that satisfies payment.PeekIsReserved.
+func DecodeReservedEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+	var instruction payment.Instruction
+	result, _, err := DecodeTransfer(entry, &instruction)
+	if err != nil {
 		return nil, err
 	}
 	return NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil

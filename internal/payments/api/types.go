@@ -46,6 +46,8 @@ type Payment struct {
 	TransactionID string `json:"transaction_id,omitempty"`
 	// ExpiresAt is the deadline in RFC 3339.
 	ExpiresAt string `json:"expires_at,omitempty"`
+	// RequiresAcceptance lets the creditor's member decide on the payment until ExpiresAt.
+	RequiresAcceptance bool `json:"requires_acceptance,omitzero"`
 	// ExpectedCreditorMember must own the creditor account, or the payment is rejected.
 	ExpectedCreditorMember *protocol.MemberID `json:"expected_creditor_member,omitzero"`
 	// Purpose is a name from payment.Purpose. An answer omits it for a payment.
@@ -60,7 +62,7 @@ func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
 	described := Payment{
 		ID: transfer.ID, Debtor: transfer.Debtor, Creditor: transfer.Creditor,
 		Amount: currency.FormatAmount(transfer.Amount), Currency: currency.Code, Reference: transfer.Reference,
-		Date: transfer.Date.String(), UETR: transfer.UETR, ExpiresAt: transfer.ExpiresAt.String(),
+		Date: transfer.Date.String(), UETR: transfer.UETR, ExpiresAt: transfer.ExpiresAt.String(), RequiresAcceptance: transfer.RequiresAcceptance,
 		EndToEndID: transfer.EndToEndID, InstructionID: transfer.InstructionID, TransactionID: transfer.TransactionID,
 	}
 	if transfer.HasCreditorMember {
@@ -73,7 +75,7 @@ func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
 // EncodeInstruction validates a transfer that is not a return, and returns its ledger instruction. An error
 // begins with the name of a field.
 func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
-	transfer, err := p.parseTransfer(currency)
+	transfer, err := p.ParseTransfer(currency)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +86,8 @@ func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
 	return payment.AppendTransfer(make([]byte, 0, typicalFieldsSize+len(p.Reference)), transfer)
 }
 
-func (p *Payment) parseTransfer(currency payment.Currency) (payment.Transfer, error) {
+// ParseTransfer is the inverse of NewPayment, apart from the original of a return. An error begins with the name of a field.
+func (p *Payment) ParseTransfer(currency payment.Currency) (payment.Transfer, error) {
 	if p.Currency != "" && p.Currency != currency.Code {
 		return payment.Transfer{}, fmt.Errorf("currency is not %s, the currency of the cluster", currency.Code)
 	}
@@ -99,6 +102,7 @@ func (p *Payment) parseTransfer(currency payment.Currency) (payment.Transfer, er
 	transfer := payment.Transfer{
 		ID: p.ID, Debtor: p.Debtor, Creditor: p.Creditor, Amount: amount, Reference: p.Reference,
 		Date: date, UETR: p.UETR, EndToEndID: p.EndToEndID, InstructionID: p.InstructionID, TransactionID: p.TransactionID,
+		RequiresAcceptance: p.RequiresAcceptance,
 	}
 	if p.ExpectedCreditorMember != nil {
 		transfer.CreditorMember, transfer.HasCreditorMember = int(*p.ExpectedCreditorMember), true
@@ -145,15 +149,20 @@ func (l *PaymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 type Result struct {
 	Status string `json:"status"`
 	Reason string `json:"reason,omitempty"`
-	// CreditorMember owns the creditor account. It is nil unless the payment settled.
+	// CreditorMember owns the creditor account. It is nil unless the payment settled or was reserved.
 	CreditorMember *protocol.MemberID `json:"creditor_member,omitzero"`
 	// BusinessDay is payment.Result.GetBusinessDay. A receipt omits it.
 	BusinessDay payment.Date `json:"business_day,omitzero"`
+	// Reservation is set in the final outcome of a payment that was reserved, and PayeeReason if the payee gave one.
+	Reservation *Position `json:"reservation,omitzero"`
+	PayeeReason string    `json:"payee_reason,omitempty"`
 }
 
 func newResult(decoded *payment.Result) Result {
 	result := Result{Status: decoded.Reason.Status(), Reason: decoded.Reason.String(), BusinessDay: decoded.GetBusinessDay()}
-	if decoded.Reason == payment.ReasonNone {
+	if decoded.Reason == payment.ReasonReserved || decoded.Decided.Reservation.Sequence != 0 {
+		result.setAcceptanceFields(decoded)
+	} else if decoded.Reason == payment.ReasonNone {
 		result.CreditorMember = new(protocol.MemberID(decoded.CreditorMember))
 	}
 	return result
@@ -212,7 +221,9 @@ type AccountRequest struct {
 type Account struct {
 	Account string `json:"account"`
 	// Balance is empty for a token that may not read balances.
-	Balance  string `json:"balance,omitempty"`
+	Balance string `json:"balance,omitempty"`
+	// Reserved is the part of Balance that waits for the decisions of payees. It is empty if there is none.
+	Reserved string `json:"reserved,omitempty"`
 	Currency string `json:"currency"`
 	// Status is a name from payment.AccountStatus.
 	Status string `json:"status"`

@@ -58,6 +58,9 @@ func ComputeExportChecksum(clusterID protocol.Hash, member int, position api.Pos
 	if transfer.ExpiresAt != 0 {
 		content = binary.AppendVarint(content, int64(transfer.ExpiresAt))
 	}
+	if transfer.RequiresAcceptance {
+		content = append(content, 1)
+	}
 	return checksumPrefix + strconv.FormatUint(xxhash.Sum64(content), 16)
 }
 

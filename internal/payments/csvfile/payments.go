@@ -25,6 +25,7 @@ const (
 	creditorMemberColumn
 	purposeColumn
 	deadlineColumn
+	acceptanceColumn
 	_ // currencyColumn
 	paymentColumnCount
 )
@@ -43,6 +44,7 @@ var paymentColumns = []column{
 	creditorMemberColumn: {name: "expected_creditor_member", kind: kindIdentifier, aliases: []string{"creditormember"}, isOptional: true},
 	purposeColumn:        {name: "purpose", isOptional: true},
 	deadlineColumn:       {name: "expires_at", kind: kindIdentifier, isOptional: true},
+	acceptanceColumn:     {name: "requires_acceptance", kind: kindIdentifier, isOptional: true},
 	currencyColumn,
 }
 
@@ -108,6 +110,10 @@ func (r row) parseTransfer(options paymentfile.Options, dates *paymentfile.DateP
 		InstructionID: r.values[instructionIDColumn], TransactionID: r.values[transactionIDColumn],
 	}
 	transfer.ExpiresAt, err = payment.ParseDeadline(r.values[deadlineColumn])
+	if err != nil {
+		return transfer, err
+	}
+	transfer.RequiresAcceptance, err = paymentfile.ParseRequiresAcceptance(r.values[acceptanceColumn])
 	if err != nil {
 		return transfer, err
 	}

@@ -66,6 +66,8 @@ var reasonCodes = map[payment.Reason]string{
 	payment.ReasonReturnExceedsOriginal:  "AM09",
 	payment.ReasonCancelled:              "DS02",
 	payment.ReasonExpired:                "AB06",
+	payment.ReasonRejectedByPayee:        "MS03",
+	payment.ReasonPayeeOffline:           "AB08",
 	payment.ReasonMalformed:              "FF01",
 	payment.ReasonFutureDate:             "DT01",
 	payment.ReasonAmbiguousAccount:       "AC01",
@@ -135,6 +137,8 @@ func NewStatusReportWriter(output io.Writer, messageID string, creationTime time
 // Outcome is what a status report says about a payment.
 type Outcome struct {
 	Reason payment.Reason
+	// PayeeReason is the code with which the payee has rejected the payment, or empty.
+	PayeeReason string
 	// IsUnknown means that the payment may have settled earlier, whatever Reason is.
 	IsUnknown  bool
 	IsRepeated bool
@@ -153,7 +157,7 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: unknownInformation}}
 	case outcome.Reason != payment.ReasonNone:
 		status.Status = "RJCT"
-		code := cmp.Or(reasonCodes[outcome.Reason], narrativeCode)
+		code := cmp.Or(outcome.PayeeReason, reasonCodes[outcome.Reason], narrativeCode)
 		status.Reasons = []statusReason{{Reason: &reasonCode{Code: code}, Information: outcome.Reason.String()}}
 	default:
 		status.Status, status.AcceptanceTime = "ACSC", paymentfile.FormatTime(outcome.Time)

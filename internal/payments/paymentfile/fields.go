@@ -54,3 +54,20 @@ func CheckNewID(paymentID string, line int, field string) error {
 	}
 	return nil
 }
+
+// ParseRequiresAcceptance reads true or false in any case, or empty text for false. Its error is a *payment.FieldError.
+func ParseRequiresAcceptance(text string) (bool, error) {
+	isRequired := strings.EqualFold(text, "true")
+	if !isRequired && text != "" && !strings.EqualFold(text, "false") {
+		return false, &payment.FieldError{Field: "requires_acceptance", Problem: "is not true, false or empty"}
+	}
+	return isRequired, nil
+}
+
+// FormatRequiresAcceptance is the inverse of ParseRequiresAcceptance.
+func FormatRequiresAcceptance(isRequired bool) string {
+	if isRequired {
+		return "true"
+	}
+	return ""
+}

@@ -38,8 +38,9 @@ type entryDecoder struct {
 	debtorMember, creditorMember int
 }
 
-// decodeEntry reports whether entry is selected.
+// decodeEntry applies api.ResolveDecision to entry, and reports whether it is selected.
 func (d *entryDecoder) decodeEntry(entry *query.Entry) bool {
+	api.ResolveDecision(entry)
 	result, err := payment.DecodeResult(entry.Result)
 	if err != nil || result.Reason != payment.ReasonNone || entry.Member != d.member && result.CreditorMember != int(d.member) {
 		return false

@@ -68,6 +68,10 @@ func (x *extractor) appendEntries(block *protocol.ExecutedBlock) error {
 		// Only a block of protocol version 1, whose results PeekCreditorMember cannot read, has no time.
 		isForeign := entry.Member != x.member && entry.Time != 0
 		for executed := range requests[index].ListInstructions() {
+			if payment.PeekIsDecision(executed.Data) || payment.PeekIsReserved(executed.Result) {
+				x.appendReservationEntry(executed.Index, executed.Data, executed.Result)
+				continue
+			}
 			creditor, isSettled := payment.PeekCreditorMember(executed.Result)
 			isCredited := isSettled && creditor == int(x.member)
 			if isForeign && !isCredited {
@@ -76,7 +80,7 @@ func (x *extractor) appendEntries(block *protocol.ExecutedBlock) error {
 			entry.Index, entry.Instruction, entry.Result = executed.Index, executed.Data, executed.Result
 			// The ledger has decoded a settled payment, so it is valid and final.
 			if isSettled && entry.Time != 0 && payment.PeekIsPayment(executed.Data) {
-				x.appendEntry(isCredited)
+				x.appendEntry(entry, isCredited)
 			} else if err := x.decodeAndAppendEntry(); err != nil {
 				return err
 			}
@@ -90,15 +94,33 @@ func (x *extractor) decodeAndAppendEntry() error {
 	result, isPayment, err := api.DecodeTransfer(&x.entry, &x.instruction)
 	ownsAccount := result.Reason == payment.ReasonNone && result.CreditorMember == int(x.member)
 	if isPayment && (ownsAccount || x.entry.Member == x.member) {
-		x.appendEntry(ownsAccount && x.instruction.Purpose != payment.PurposeDefunding)
+		x.appendEntry(&x.entry, ownsAccount && x.instruction.Purpose != payment.PurposeDefunding)
 	}
 	return err
 }
 
-func (x *extractor) appendEntry(isIncoming bool) {
+// appendReservationEntry appends an instruction of the current request if it begins or ends a reservation of which the
+// member is the payer or the payee. Only a settled payment is incoming.
+func (x *extractor) appendReservationEntry(index uint32, instruction, encodedResult []byte) {
+	result, err := payment.DecodeResult(encodedResult)
+	payer := x.entry.Member
+	if result.Decided.Reservation.Sequence != 0 {
+		payer = protocol.MemberID(result.Decided.Payer)
+	} else if err != nil || result.Reason != payment.ReasonReserved {
+		return
+	}
+	isPayee := result.CreditorMember == int(x.member)
+	if isPayee || payer == x.member {
+		entry := query.Entry{Sequence: x.entry.Sequence, Index: index, Member: x.entry.Member, Instruction: instruction, Result: encodedResult, Time: x.entry.Time}
+		api.ResolveDecision(&entry)
+		x.appendEntry(&entry, isPayee && result.Reason == payment.ReasonNone)
+	}
+}
+
+func (x *extractor) appendEntry(entry *query.Entry, isIncoming bool) {
 	number := outgoingPartition
 	if isIncoming {
 		number = incomingPartition
 	}
-	x.buffers[number] = protocol.Append(x.buffers[number], &x.entry)
+	x.buffers[number] = protocol.Append(x.buffers[number], entry)
 }

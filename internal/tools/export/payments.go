@@ -21,7 +21,7 @@ import (
 
 var paymentColumns = []string{
 	"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time", "debtor_member", "creditor_member", "reference", "purpose",
-	"date", "uetr", "end_to_end_id", "instruction_id", "transaction_id", "expected_creditor_member", "checksum", "expires_at",
+	"date", "uetr", "end_to_end_id", "instruction_id", "transaction_id", "expected_creditor_member", "checksum", "expires_at", "requires_acceptance",
 }
 
 // Selection names the blocks First through Last that belong to the business day Date. A zero field excludes no block.
@@ -130,7 +130,7 @@ func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment
 				paymentfile.FormatTime(entry.Time.ToTime()), paymentfile.FormatMember(debtorMember), paymentfile.FormatMember(creditorMember),
 				transfer.Reference, transfer.Purpose.String(),
 				transfer.Date.String(), transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID, expectedMember, checksum,
-				transfer.ExpiresAt.String())
+				transfer.ExpiresAt.String(), paymentfile.FormatRequiresAcceptance(transfer.RequiresAcceptance))
 		}
 		if err != nil {
 			return err

@@ -123,7 +123,7 @@ func (r *Report) writeOutcome(reported *paymentfile.Payment, outcome *api.Outcom
 		return err
 	}
 	return r.statuses.WriteStatus(reported, iso20022.Outcome{
-		Reason: outcome.GetReason(), IsUnknown: outcome.Status == api.StatusUnknown, IsRepeated: outcome.Repeated,
+		Reason: outcome.GetReason(), PayeeReason: outcome.PayeeReason, IsUnknown: outcome.Status == api.StatusUnknown, IsRepeated: outcome.Repeated,
 		Sequence: uint64(position.Sequence), Index: position.Index, Time: outcome.Time,
 	})
 }

@@ -1,0 +1,276 @@
+package acceptance
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// pollInterval separates the queries for decisions while a payment waits.
+	pollInterval = 5 * time.Millisecond
+	// releaseInterval separates the searches for waiting payments whose deadlines have passed.
+	releaseInterval = 50 * time.Millisecond
+)
+
+var errUndecided = errors.New("the amount is reserved, and the payee has not decided")
+
+// collector records the final outcomes of the reserved payments that calls of one term have asked for.
+type collector struct {
+	*Service
+	term *dispatch.Term
+	// additions signals that waiters has grown.
+	additions chan struct{}
+
+	mutex   sync.Mutex
+	waiters map[payment.Position]*waiter
+	// unchecked holds the waiters whose outcomes have not been searched in the outbox.
+	unchecked []*waiter
+}
+
+// waiter is a reserved payment. It stays after its calls have ended, so that it is released in time.
+type waiter struct {
+	reserved *outgoingindex.Record
+	deadline payment.Deadline
+	// isOrdering means that its release or its outcome record is in flight.
+	isOrdering bool
+	// isFirstReport means that its outcome is due to one call as dispatch.StateExecuted.
+	isFirstReport bool
+	subscribers   []subscriber
+}
+
+// subscriber is the outcome at index of one call of WaitForEach. The capacity of notifications suffices for all of that call.
+type subscriber struct {
+	notifications chan<- notification
+	index         int
+}
+
+type notification struct {
+	index   int
+	outcome dispatch.Outcome
+}
+
+// WaitForOutcomes replaces each of outcomes, which term has returned, by its final one if it is reserved.
+func (s *Service) WaitForOutcomes(ctx context.Context, term *dispatch.Term, outcomes []dispatch.Outcome) (failure error) {
+	s.WaitForEach(ctx, term, outcomes, func(index int, final *dispatch.Outcome, err error) {
+		if err == nil {
+			outcomes[index] = *final
+		} else {
+			failure = err
+		}
+	})
+	return failure
+}
+
+// WaitForEach calls report once for each of outcomes that is reserved, on the calling goroutine, as soon as it has the
+// final outcome or an error. Every error satisfies dispatch.IsOutcomeUnknown.
+func (s *Service) WaitForEach(ctx context.Context, term *dispatch.Term, outcomes []dispatch.Outcome, report func(index int, final *dispatch.Outcome, err error)) {
+	c := s.getCollector(term)
+	notifications := make(chan notification, len(outcomes))
+	remaining := c.addSubscribers(outcomes, notifications)
+	deliver := func(received notification) {
+		delete(remaining, received.index)
+		report(received.index, &received.outcome, nil)
+	}
+	var failure error
+	for len(remaining) > 0 && failure == nil {
+		select {
+		case received := <-notifications:
+			deliver(received)
+		case <-term.GetLifetime().Done():
+			failure = dispatch.ErrTermEnded
+		case <-ctx.Done():
+			failure = errUndecided
+		}
+	}
+	c.removeSubscribers(remaining, notifications)
+	for len(notifications) > 0 {
+		deliver(<-notifications)
+	}
+	for index := range remaining {
+		report(index, nil, dispatch.MarkUnknown(failure))
+	}
+}
+
+func (s *Service) getCollector(term *dispatch.Term) *collector {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.collector != nil && s.collector.term == term {
+		return s.collector
+	}
+	created := &collector{Service: s, term: term, additions: make(chan struct{}, 1), waiters: map[payment.Position]*waiter{}}
+	// A late call of an ended term must not displace the collector of its successor.
+	if term.GetLifetime().Err() == nil {
+		s.collector = created
+		go created.run(term.GetLifetime())
+	}
+	return created
+}
+
+// addSubscribers returns the waiter of each index of outcomes that is reserved.
+func (c *collector) addSubscribers(outcomes []dispatch.Outcome, notifications chan<- notification) map[int]*waiter {
+	subscribed := make(map[int]*waiter, len(outcomes))
+	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
+	defer outgoingindex.InstructionPool.Put(instruction)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range outcomes {
+		record := outcomes[index].Record
+		if !record.IsReserved() {
+			continue
+		}
+		current := c.waiters[record.GetPosition()]
+		if current == nil {
+			_ = instruction.Decode(record.Instruction) // The ledger has reserved it.
+			current = &waiter{reserved: new(*record), deadline: instruction.ExpiresAt}
+			c.waiters[record.GetPosition()] = current
+			c.unchecked = append(c.unchecked, current)
+		}
+		current.isFirstReport = current.isFirstReport || outcomes[index].State == dispatch.StateExecuted
+		current.subscribers = append(current.subscribers, subscriber{notifications, index})
+		subscribed[index] = current
+	}
+	wait.Notify(c.additions)
+	return subscribed
+}
+
+func (c *collector) removeSubscribers(subscribed map[int]*waiter, notifications chan<- notification) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, current := range subscribed {
+		current.subscribers = slices.DeleteFunc(current.subscribers, func(other subscriber) bool { return other.notifications == notifications })
+	}
+}
+
+// finishWaiter gives final to the subscribers of finished, unless that has ended. The caller holds the mutex.
+func (c *collector) finishWaiter(finished *waiter, final *outgoingindex.Record) {
+	if c.waiters[finished.reserved.GetPosition()] != finished {
+		return
+	}
+	delete(c.waiters, finished.reserved.GetPosition())
+	for index, current := range finished.subscribers {
+		outcome := dispatch.Outcome{State: dispatch.StateRepeated, Record: final}
+		if index == 0 && finished.isFirstReport {
+			outcome.State = dispatch.StateExecuted
+		}
+		current.notifications <- notification{current.index, outcome}
+	}
+}
+
+// run polls for decisions while there is a waiter. A replica that hides them delays an outcome only until its deadline.
+func (c *collector) run(ctx context.Context) {
+	decided := payment.ReservationQuery{List: payment.ListDecided}
+	var lastRelease time.Time
+	for wait.Sleep(ctx, pollInterval) == nil {
+		if !c.checkOutbox() {
+			select {
+			case <-c.additions:
+			case <-ctx.Done():
+			}
+			decided.Cursor = payment.Position{}
+			continue
+		}
+		if now := time.Now(); now.Sub(lastRelease) >= releaseInterval {
+			lastRelease = now
+			c.startReleases(ctx, now)
+		}
+		if page, err := c.queryPage(ctx, decided); err == nil {
+			decided.Cursor = page.Cursor
+			c.startRecords(ctx, page.Reservations)
+		}
+	}
+}
+
+// checkOutbox finishes the unchecked waiters whose outcomes are already recorded.
+func (c *collector) checkOutbox() (hasWaiters bool) {
+	c.mutex.Lock()
+	unchecked := c.unchecked
+	c.unchecked = nil
+	c.mutex.Unlock()
+	records := make([]*outgoingindex.Record, len(unchecked))
+	pointers := make([]**outgoingindex.Record, len(unchecked))
+	for index, current := range unchecked {
+		records[index] = current.reserved
+		pointers[index] = &records[index]
+	}
+	if c.term.ApplyOutcomes(pointers) != nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, record := range records {
+		if !record.IsReserved() {
+			c.finishWaiter(unchecked[index], record)
+		}
+	}
+	return len(c.waiters) > 0
+}
+
+// startRecords records the outcomes of those of decided that have a waiter.
+func (c *collector) startRecords(ctx context.Context, decided []payment.Position) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	decided = slices.DeleteFunc(decided, func(position payment.Position) bool {
+		current := c.waiters[position]
+		if current == nil || current.isOrdering {
+			return true
+		}
+		current.isOrdering = true
+		return false
+	})
+	if len(decided) > 0 {
+		go c.recordOutcomes(ctx, decided)
+	}
+}
+
+// startReleases releases the waiters whose deadlines are before now, and then records their outcomes.
+func (c *collector) startReleases(ctx context.Context, now time.Time) {
+	var releases []payment.Decision
+	var positions []payment.Position
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for position, current := range c.waiters {
+		if !current.isOrdering && current.deadline.HasPassed(now) {
+			current.isOrdering = true
+			releases = append(releases, payment.Decision{Reservation: position, Verdict: payment.VerdictRelease, Transfer: current.reserved.Instruction})
+			positions = append(positions, position)
+		}
+	}
+	if len(releases) == 0 {
+		return
+	}
+	go func() {
+		_, _ = c.submitDecisions(ctx, releases) // After a failure the record is refused, and the release is repeated.
+		c.recordOutcomes(ctx, positions)
+	}()
+}
+
+// recordOutcomes returns the number of reservations whose outcomes it has recorded. It fails only once the term or ctx has ended.
+func (c *collector) recordOutcomes(ctx context.Context, reservations []payment.Position) (recordedCount int) {
+	results, _ := c.term.RecordOutcomes(ctx, reservations)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range results {
+		isRecorded := results[index].IsRecorded()
+		if isRecorded {
+			recordedCount++
+		}
+		current := c.waiters[reservations[index]]
+		switch {
+		case current == nil:
+		case isRecorded:
+			c.finishWaiter(current, outgoingindex.NewFinalRecord(current.reserved, &results[index], c.config.Member))
+		default:
+			current.isOrdering = false
+			c.unchecked = append(c.unchecked, current)
+		}
+	}
+	return recordedCount
+}

@@ -1,0 +1,103 @@
+// Package acceptance takes a member's reserved payments to their final outcomes. For the payee it orders decisions. For the
+// payer it records each outcome in the outbox, and wakes the calls that wait for it. For both it releases what is overdue.
+//
+// The ledger holds a reservation until its payer has recorded the outcome, so this package keeps nothing that a restart
+// could lose. Responses to its queries are hints from one replica: only ordered results and verified history become
+// outcomes. See journal/acceptance.md.
+package acceptance
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/payments/statement"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	queryTimeout = time.Second
+	// maxHistoryReads bounds the calls that search the member's history at once.
+	maxHistoryReads = 4
+)
+
+// Config holds the parts of a gateway that a Service needs.
+type Config struct {
+	Member     protocol.MemberID
+	Client     *client.Client
+	Reader     *query.Reader
+	Statements *statement.Source
+	Elector    *election.Elector
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	config       Config
+	transfers    transferCache
+	historySlots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// collector belongs to the latest term that has needed one, or is nil.
+	collector *collector
+}
+
+// New returns a service. The caller runs Run.
+func New(config Config) *Service {
+	return &Service{config: config, historySlots: semaphore.NewWeighted(maxHistoryReads)}
+}
+
+func (s *Service) queryPage(ctx context.Context, request payment.ReservationQuery) (*payment.ReservationPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	response, _, err := s.config.Reader.QueryApplication(ctx, payment.AppendReservationQuery(nil, request))
+	if err != nil {
+		return nil, err
+	}
+	return payment.DecodeReservationPage(response)
+}
+
+// submitDecisions orders decisions in any order, and returns their entries. It does not use the paying session, so no
+// queued payment delays them.
+func (s *Service) submitDecisions(ctx context.Context, decisions []payment.Decision) ([]query.Entry, error) {
+	entries := make([]query.Entry, len(decisions))
+	instructions := make([][]byte, len(decisions))
+	for index := range decisions {
+		instructions[index] = payment.AppendDecision(nil, &decisions[index])
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	for start := 0; start < len(instructions); {
+		offset, count := start, countFittingInstructions(instructions[start:])
+		requests.Go(func() error {
+			reply, err := s.config.Client.Submit(ctx, instructions[offset:offset+count]...)
+			for index, result := range reply.Results {
+				entries[offset+index] = query.Entry{
+					Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + index), Time: protocol.Timestamp(reply.Time.UnixNano()),
+					Member: s.config.Member, Instruction: instructions[offset+index], Result: result,
+				}
+			}
+			return err
+		})
+		start += count
+	}
+	return entries, requests.Wait()
+}
+
+// countFittingInstructions returns how many of the first instructions fit one request.
+func countFittingInstructions(instructions [][]byte) int {
+	const maxPrefixSize = 2
+	size := 0
+	for index, instruction := range instructions {
+		size += maxPrefixSize + len(instruction)
+		if index == client.MaxInstructions || size > client.MaxRequestSize {
+			return index
+		}
+	}
+	return len(instructions)
+}
