@@ -51,6 +51,7 @@ func listScopedCalls(scope string, position api.Position, closedDate payment.Dat
 		{"GET /v1/status", "/v1/status", nil, monitorScopes},
 		{"GET /metrics", "/metrics", nil, monitorScopes},
 		{"GET /v1/business-day", "/v1/business-day", nil, allScopes},
+		{"GET /v1/members", api.MembersPath, nil, allScopes},
 		{"GET /readyz", "/readyz", nil, allScopes},
 		{"GET /openapi.yaml", "/openapi.yaml", nil, allScopes},
 	}

@@ -462,6 +462,22 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/MemberPosition"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/members:
+    get:
+      operationId: listMembers
+      x-scope: any
+      summary: List the members with their names and bank codes
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Every member, past and present, in order.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Members"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/business-day:
     get:
       operationId: getCurrentDay
@@ -1025,6 +1041,24 @@ components:
         outcomes:
           type: array
           items: {$ref: "#/components/schemas/DecisionOutcome"}
+    Member:
+      type: object
+      required: [id, name, active, bank_codes]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        active: {type: boolean, description: It is false once the member has left the cluster.}
+        bank_codes:
+          description: The codes under which every IBAN is this member's. At most 50,000 are listed over all members.
+          type: array
+          items: {type: string, example: DE37040044}
+    Members:
+      type: object
+      required: [members]
+      properties:
+        members:
+          type: array
+          items: {$ref: "#/components/schemas/Member"}
     MemberPosition:
       type: object
       required: [member, business_day, currency, balance, net_position, reserved, reserved_count, incoming_reserved, incoming_reserved_count, acceptance_mode, sequence, index]

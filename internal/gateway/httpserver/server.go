@@ -189,6 +189,7 @@ func (s *Server) listRoutes() []route {
 		{pattern: "PUT " + api.AcceptancePath, scope: access.ScopeAdminister, serve: s.setAcceptance},
 		{pattern: "POST " + api.DecisionsPath, scope: access.ScopePay, serve: s.submitDecisions},
 		{pattern: "GET " + api.PositionPath, scope: access.ScopeReadOwn, serve: s.getPosition},
+		{pattern: "GET " + api.MembersPath, scope: access.ScopeAny, serve: s.getMembers},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "follow"}},

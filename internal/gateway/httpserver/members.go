@@ -1,0 +1,61 @@
+package httpserver
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+func (s *Server) getMembers(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
+	if err := waitForRateLimit(ctx, s.ReceiptLimit); err != nil {
+		return err
+	}
+	// The ordered read makes the queries reflect every earlier vote.
+	if _, _, err := s.Acceptance.ReadPosition(ctx); err != nil {
+		return err
+	}
+	bankCodes, err := s.queryBankCodes(ctx)
+	if err != nil {
+		return err
+	}
+	members := s.listMembers()
+	for index := range members {
+		members[index].BankCodes = bankCodes[members[index].ID]
+		slices.Sort(members[index].BankCodes)
+	}
+	writeBody(writer, http.StatusOK, &api.Members{Members: members})
+	return nil
+}
+
+func (s *Server) queryBankCodes(ctx context.Context) (map[protocol.MemberID][]string, error) {
+	var listing *payment.BankCodeListing
+	response, err := s.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryBankCodes(nil, 0))
+	if err == nil {
+		listing, err = payment.DecodeBankCodeListing(response)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the bank codes: %w", err)
+	}
+	codes := map[protocol.MemberID][]string{}
+	for _, listed := range listing.Codes {
+		member := protocol.MemberID(listed.Member)
+		codes[member] = append(codes[member], string(bytes.TrimRight(listed.Code[:], "\x00")))
+	}
+	return codes, nil
+}
+
+// listMembers returns the members without their bank codes, as of the reader's latest query.
+func (s *Server) listMembers() (members []api.Member) {
+	epochs := s.Reader.GetEpochs()
+	for _, described := range s.Directory.Cluster.WithEpochs(epochs).ListMembers() {
+		id := protocol.MemberID(described.ID)
+		members = append(members, api.Member{ID: id, Name: described.Name, Active: epochs.Latest().IsActive(id)})
+	}
+	return members
+}
