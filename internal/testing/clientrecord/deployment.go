@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -21,6 +22,8 @@ import (
 const (
 	replicaCount = 4
 	gatewayCount = 3
+	// bankCount members have gateways in RunInstant.
+	bankCount    = 2
 	accountCount = 1000
 	dayLength    = time.Second
 	windowDays   = 2
@@ -31,6 +34,8 @@ type deployment struct {
 	cluster         *localcluster.Cluster
 	replicaBinaries [replicaCount]string
 	gateways        [gatewayCount]*gatewayProcess
+	// secondGateways are those of member 1, if Options.hasSecondBank is set.
+	secondGateways  [gatewayCount]*gatewayProcess
 	ports           *localcluster.PortReservation
 	memberDirectory string
 	token           string
@@ -39,30 +44,49 @@ type deployment struct {
 // start creates and starts the deployment of options. The caller must call Close, also after an error.
 func (d *deployment) start(ctx context.Context, options *Options) error {
 	var err error
-	d.ports, err = localcluster.ReservePorts(replicaCount + gatewayCount)
+	d.ports, err = localcluster.ReservePorts(replicaCount + bankCount*gatewayCount)
 	if err != nil {
 		return err
 	}
 	if err := d.startReplicas(ctx, options); err != nil {
 		return err
 	}
-	token, err := os.ReadFile(filepath.Join(d.memberDirectory, config.GatewayTokenFileName))
+	if err := d.startGateways(options, 0); err != nil {
+		return err
+	}
+	d.token = d.gateways[0].token
+	if options.hasSecondBank {
+		return d.startGateways(options, 1)
+	}
+	return nil
+}
+
+func (d *deployment) getMemberDirectory(member int) string {
+	return config.GetReplicaPath(d.cluster.Directory, member)
+}
+
+func (d *deployment) listGateways(member int) []*gatewayProcess {
+	return [bankCount][]*gatewayProcess{d.gateways[:], d.secondGateways[:]}[member]
+}
+
+func (d *deployment) startGateways(options *Options, member int) error {
+	token, err := os.ReadFile(filepath.Join(d.getMemberDirectory(member), config.GatewayTokenFileName))
 	if err != nil {
 		return err
 	}
-	d.token = strings.TrimSpace(string(token))
-	for index := range d.gateways {
+	for index := range gatewayCount {
 		const portsPerProcess = 4
-		port := d.ports.BasePort + portsPerProcess*(replicaCount+index)
+		number := member*gatewayCount + index
+		port := d.ports.BasePort + portsPerProcess*(replicaCount+number)
 		gateway := &gatewayProcess{
 			binary:    options.selectBinary(index < options.Builds.ReleasedGatewayCount),
-			directory: filepath.Join(options.Directory, fmt.Sprint("gateway-", index)),
+			directory: filepath.Join(options.Directory, fmt.Sprint("gateway-", number)),
 			port:      port,
 			url:       fmt.Sprint("http://127.0.0.1:", port),
-			token:     d.token,
+			token:     strings.TrimSpace(string(token)),
 		}
-		d.gateways[index] = gateway
-		if err := gateway.createDirectory(d.memberDirectory); err != nil {
+		d.listGateways(member)[index] = gateway
+		if err := gateway.createDirectory(d.getMemberDirectory(member)); err != nil {
 			return err
 		}
 		if err := gateway.start(); err != nil {
@@ -102,7 +126,7 @@ func (d *deployment) startReplicas(ctx context.Context, options *Options) error 
 // Close kills every process. It returns an error if one had exited by itself.
 func (d *deployment) Close() error {
 	var err error
-	for _, gateway := range d.gateways {
+	for _, gateway := range slices.Concat(d.gateways[:], d.secondGateways[:]) {
 		if gateway != nil {
 			err = errors.Join(err, gateway.kill())
 		}

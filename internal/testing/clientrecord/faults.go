@@ -22,6 +22,10 @@ const (
 type faultInjector struct {
 	*environment
 	random *rand.Rand
+	// gateways are those of one member.
+	gateways []*gatewayProcess
+	// sparesReplicas leaves the replicas to another injector.
+	sparesReplicas bool
 	// remainingFaults is the rest of a permutation of all faults, so that a short run repeats none.
 	remainingFaults []func() error
 }
@@ -44,7 +48,10 @@ func (f *faultInjector) injectFaults(duration time.Duration) error {
 
 func (f *faultInjector) drawFault() func() error {
 	if len(f.remainingFaults) == 0 {
-		faults := []func() error{f.killPayer, f.pausePayer, f.deletePayerOutbox, f.deleteAllOutboxes, f.separateGateways, f.killReplica, f.haltCluster}
+		faults := []func() error{f.killPayer, f.pausePayer, f.deletePayerOutbox, f.deleteAllOutboxes, f.separateGateways}
+		if !f.sparesReplicas {
+			faults = append(faults, f.killReplica, f.haltCluster)
+		}
 		for _, index := range f.random.Perm(len(faults)) {
 			f.remainingFaults = append(f.remainingFaults, faults[index])
 		}
@@ -58,8 +65,8 @@ func (f *faultInjector) drawFault() func() error {
 func (f *faultInjector) findPayer() *gatewayProcess {
 	ctx, cancel := context.WithTimeout(f.faultPhase, time.Second)
 	defer cancel()
-	payer := drawElement(f.random, f.deployment.gateways[:])
-	for _, gateway := range f.deployment.gateways {
+	payer := drawElement(f.random, f.gateways)
+	for _, gateway := range f.gateways {
 		var status struct{ Role string }
 		err := gateway.readJSON(ctx, "/v1/status", &status)
 		if err == nil && status.Role == "paying" {
@@ -112,7 +119,7 @@ func (f *faultInjector) deletePayerOutbox() error {
 }
 
 func (f *faultInjector) deleteAllOutboxes() error {
-	return f.restartGateways("delete the outbox", deleteOutbox, f.deployment.gateways[:]...)
+	return f.restartGateways("delete the outbox", deleteOutbox, f.gateways...)
 }
 
 // separateGateways makes the gateways take the paying session from each other.
@@ -121,11 +128,11 @@ func (f *faultInjector) separateGateways() error {
 		gateway.isUnreachable = !gateway.isUnreachable
 		return nil
 	}
-	if err := f.restartGateways("separate", toggleReachability, f.deployment.gateways[:]...); err != nil {
+	if err := f.restartGateways("separate", toggleReachability, f.gateways...); err != nil {
 		return err
 	}
 	sleepFor(f.faultPhase, takeoverDuration)
-	return f.restartGateways("reconnect", toggleReachability, f.deployment.gateways[:]...)
+	return f.restartGateways("reconnect", toggleReachability, f.gateways...)
 }
 
 func (f *faultInjector) killReplica() error {
@@ -153,7 +160,7 @@ func (f *faultInjector) upgradeGateways() error {
 		gateway.binary = f.options.Binary
 		return nil
 	}
-	for _, gateway := range f.deployment.gateways[:f.options.Builds.ReleasedGatewayCount] {
+	for _, gateway := range f.gateways[:f.options.Builds.ReleasedGatewayCount] {
 		if err := f.restartGateways("upgrade", replaceBinary, gateway); err != nil {
 			return err
 		}

@@ -32,6 +32,8 @@ type Options struct {
 	Binary, ReleaseBinary string
 	Builds                Builds
 	Clients               []ClientKind
+	// hasSecondBank gives member 1 gateways too.
+	hasSecondBank bool
 }
 
 // Builds says how many processes start from Options.ReleaseBinary.
@@ -120,7 +122,7 @@ func (e *environment) readProtocolVersion(ctx context.Context) error {
 func (e *environment) runClients(ctx context.Context) error {
 	faultPhase, endFaultPhase := context.WithCancel(ctx)
 	e.faultPhase = faultPhase
-	injector := faultInjector{environment: e, random: e.newRandom()}
+	injector := faultInjector{environment: e, random: e.newRandom(), gateways: e.deployment.gateways[:]}
 	var clients errgroup.Group
 	countsByKind := map[string]int{}
 	for index, kind := range e.options.Clients {

@@ -72,18 +72,13 @@ func runSeeds(t *testing.T, options Options, checkRecord func(*testing.T, *Recor
 	for offset := range *seedCountFlag {
 		options.Seed = *seedFlag + offset
 		t.Run(fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
-			var err error
-			options.Directory, err = os.MkdirTemp("", "clientrecord-") //nolint:usetesting // It must outlive a failed test.
-			require.NoError(t, err)
+			options.Directory = createRunDirectory(t, testName, &options)
 			record, err := Run(t.Context(), options)
 			t.Cleanup(func() {
-				if !t.Failed() {
-					require.NoError(t, os.RemoveAll(options.Directory))
-					return
+				if t.Failed() {
+					require.NoError(t, record.Save(filepath.Join(options.Directory, "record.json")))
+					t.Logf("faults: %v", record.Faults)
 				}
-				require.NoError(t, record.Save(filepath.Join(options.Directory, "record.json")))
-				t.Logf("faults: %v\nrecord.json and the logs are in %s\nreplay: go test ./internal/testing/clientrecord -run '^%s$' -seed %d -duration %v -clients %d",
-					record.Faults, options.Directory, testName, options.Seed, options.Duration, *clientsFlag)
 			})
 			require.NoError(t, err)
 			checkRecord(t, record)

@@ -1,0 +1,93 @@
+package clientrecord
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestInstantPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	testName := t.Name()
+	for offset := range *seedCountFlag {
+		options := Options{Seed: *seedFlag + offset, Binary: getBinary(t), Duration: *durationFlag}
+		t.Run(fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
+			options.Directory = createRunDirectory(t, testName, &options)
+			record, err := RunInstant(t.Context(), options, 2**clientsFlag)
+			t.Logf("faults: %v", record.Faults)
+			require.NoError(t, err)
+			for promise, messages := range CheckInstant(record) {
+				t.Errorf("%d violations of %s; the first: %s", len(messages), promise, messages[0])
+			}
+			requireInstantCases(t, record)
+			requireCheckFindsCorruption(t, record)
+		})
+	}
+}
+
+// requireInstantCases fails unless the run has tested each way in which a reservation ends.
+func requireInstantCases(t *testing.T, record *InstantRecord) {
+	reservationDays := map[Position]string{}
+	for _, reserved := range slices.Concat(record.Banks[0].Reserved, record.Banks[1].Reserved) {
+		reservationDays[reserved.Position] = reserved.BusinessDay
+	}
+	counts := map[string]int{}
+	for _, final := range record.Banks[0].Followed {
+		if day, wasSeen := reservationDays[final.Reservation]; wasSeen {
+			counts[final.Status+" "+final.Reason]++
+			if day != final.BusinessDay {
+				counts["across a close"]++
+			}
+		}
+	}
+	t.Logf("%d payments; reservations by outcome: %v", len(record.Banks[0].Followed), counts)
+	for _, name := range []string{"settled ", "rejected rejected_by_payee", "rejected expired", "across a close"} {
+		if counts[name] == 0 {
+			t.Fatalf("the run has no case of %q", name)
+		}
+	}
+}
+
+// requireCheckFindsCorruption breaks each promise in a copy of record, which has a settled payment.
+func requireCheckFindsCorruption(t *testing.T, record *InstantRecord) {
+	settledIndex := slices.IndexFunc(record.Banks[0].Followed, func(final InstantOutcome) bool { return final.Status == "settled" })
+	for promise, corrupt := range map[string]func(first, second *BankRecord){
+		PromiseOneFinalOutcome:  func(first, _ *BankRecord) { first.Followed = append(first.Followed, first.Followed[settledIndex]) },
+		PromiseSameFinalOutcome: func(_, second *BankRecord) { second.Followed[settledIndex].Status = "rejected" },
+		PromiseDecided:          func(first, second *BankRecord) { first.Decisions, second.Decisions = nil, nil },
+		PromiseDeadline:         func(first, _ *BankRecord) { first.Followed[settledIndex].Time = time.Now().Add(time.Hour) },
+		PromiseConservation:     func(first, _ *BankRecord) { first.ClosingBalance++ },
+		PromiseNoReservation: func(first, _ *BankRecord) {
+			first.Reserved = append(first.Reserved, InstantOutcome{Outcome: Outcome{Position: Position{Sequence: 1}}})
+		},
+	} {
+		encoded, err := json.Marshal(record)
+		require.NoError(t, err)
+		var corrupted InstantRecord
+		require.NoError(t, json.Unmarshal(encoded, &corrupted))
+		corrupt(&corrupted.Banks[0], &corrupted.Banks[1])
+		if len(CheckInstant(&corrupted)[promise]) == 0 {
+			t.Errorf("CheckInstant finds no violation of %s in a corrupted record", promise)
+		}
+	}
+}
+
+// createRunDirectory returns a directory for the data and logs of the run of options, which a failed test keeps.
+func createRunDirectory(t *testing.T, testName string, options *Options) string {
+	directory, err := os.MkdirTemp("", "clientrecord-") //nolint:usetesting // It must outlive a failed test.
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			require.NoError(t, os.RemoveAll(directory))
+			return
+		}
+		t.Logf("the files of the run are in %s\nreplay: go test ./internal/testing/clientrecord -run '^%s$' -seed %d -duration %v -clients %d",
+			directory, testName, options.Seed, options.Duration, *clientsFlag)
+	})
+	return directory
+}

@@ -1,0 +1,115 @@
+package clientrecord
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The promises of docs/acceptance.md.
+const (
+	PromiseOneFinalOutcome  = "one-final-outcome"
+	PromiseSameFinalOutcome = "same-final-outcome"
+	PromiseDecided          = "decided"
+	PromiseDeadline         = "deadline"
+	PromiseConservation     = "conservation"
+	PromiseNoReservation    = "no-reservation"
+)
+
+// instantChecker takes the stream of the first bank as the history.
+type instantChecker struct {
+	*InstantRecord
+	history    []InstantOutcome
+	finalsByID map[string]InstantOutcome
+	violations map[string][]string
+}
+
+// CheckInstant returns the violations of each promise that record breaks.
+func CheckInstant(record *InstantRecord) map[string][]string {
+	c := &instantChecker{InstantRecord: record, history: record.Banks[0].Followed, finalsByID: map[string]InstantOutcome{}, violations: map[string][]string{}}
+	for _, final := range c.history {
+		_, isRepeated := c.finalsByID[final.ID]
+		c.requireThat(PromiseOneFinalOutcome, !isRepeated, "the stream has payment %s twice", final.ID)
+		c.finalsByID[final.ID] = final
+	}
+	for member := range c.Banks {
+		c.checkReports(&c.Banks[member])
+		c.checkPayments(&c.Banks[member], &c.Banks[1-member])
+	}
+	return c.violations
+}
+
+func (c *instantChecker) requireThat(promise string, holds bool, format string, arguments ...any) {
+	if !holds {
+		c.violations[promise] = append(c.violations[promise], fmt.Sprintf(format, arguments...))
+	}
+}
+
+// checkReports compares all that own has learned with the history.
+func (c *instantChecker) checkReports(own *BankRecord) {
+	c.requireThat(PromiseSameFinalOutcome, slices.Equal(own.Followed, c.history), "the streams of the banks have %d and %d events, or differ", len(own.Followed), len(c.history))
+	for _, reports := range [][]InstantOutcome{own.PayerOutcomes, own.PayeeOutcomes} {
+		hasFirstReport := map[string]bool{}
+		for _, report := range reports {
+			if sent, isOwn := own.Payments[report.ID]; isOwn && !report.hasPosition() {
+				// Block time lags after a halt, so even yesterday's date can be in the future.
+				isDateRefused := sent.Date != "" && (report.Reason == "expired_date" || report.Reason == "future_date")
+				c.requireThat(PromiseSameFinalOutcome, isDateRefused, "the payer got %+v, which is no final outcome", report)
+				continue
+			}
+			c.requireThat(PromiseOneFinalOutcome, report.Repeated || !hasFirstReport[report.ID], "two outcomes of payment %s are not repeated", report.ID)
+			hasFirstReport[report.ID] = hasFirstReport[report.ID] || !report.Repeated
+			report.Repeated = false
+			c.requireThat(PromiseSameFinalOutcome, report == c.finalsByID[report.ID], "a bank got %+v, expected %+v", report, c.finalsByID[report.ID])
+		}
+	}
+	for _, reserved := range own.Reserved {
+		final := c.finalsByID[reserved.ID]
+		c.requireThat(PromiseNoReservation, final.Reservation == reserved.Position, "the reservation %+v has the final outcome %+v", reserved, final)
+	}
+	c.requireThat(PromiseNoReservation, own.ReservationCount == 0, "the ledger holds %d reservations of a bank", own.ReservationCount)
+}
+
+// checkPayments checks the final outcomes of the payments from payer to payee, and the balance of payee.
+func (c *instantChecker) checkPayments(payer, payee *BankRecord) {
+	isSent := map[InstantDecision]bool{}
+	for _, decision := range payee.Decisions {
+		isSent[decision] = true
+	}
+	var credits []InstantOutcome
+	balance := payee.OpeningBalance
+	for _, final := range c.history {
+		sent, isCredit := payer.Payments[final.ID]
+		if !isCredit {
+			sent = payee.Payments[final.ID]
+		}
+		amount, err := parseAmount(sent.Amount)
+		c.requireThat(PromiseConservation, err == nil, "no bank has sent %+v", final)
+		switch isSettled := final.Status == "settled"; {
+		case isSettled && isCredit:
+			balance += amount
+			credits = append(credits, final)
+		case isSettled:
+			balance -= amount
+		}
+		if isCredit {
+			c.checkCause(final, sent, isSent)
+		}
+	}
+	c.requireThat(PromiseConservation, payee.ClosingBalance == balance, "a balance is %d, expected %d", payee.ClosingBalance, balance)
+	c.requireThat(PromiseOneFinalOutcome, slices.Equal(payee.Incoming, credits), "the incoming stream has %d payments, expected these %d", len(payee.Incoming), len(credits))
+}
+
+// checkCause checks that a decision or the deadline has caused final.
+func (c *instantChecker) checkCause(final InstantOutcome, sent InstantPayment, isSent map[InstantDecision]bool) {
+	isLate, wasReserved := final.Time.After(sent.ExpiresAt), final.Reservation != Position{}
+	switch final.Reason {
+	case "", "rejected_by_payee":
+		decision := InstantDecision{Position: final.Reservation, Accept: final.Reason == "", Reason: final.PayeeReason}
+		c.requireThat(PromiseDecided, isSent[decision], "the payee sent no decision that gives %+v", final)
+		c.requireThat(PromiseDeadline, !isLate, "%+v is after the deadline %v", final, sent.ExpiresAt)
+	case "expired":
+		c.requireThat(PromiseDeadline, isLate || !wasReserved, "%+v is not after the deadline %v", final, sent.ExpiresAt)
+	default:
+		c.requireThat(PromiseDecided, final.Reason == reasonCancelled && !wasReserved, "the payment has the outcome %+v", final)
+	}
+}
