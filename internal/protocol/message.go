@@ -66,8 +66,20 @@ const (
 	KindCertificateRelay
 	KindLateBatch
 	KindInventory
+	KindNextProposal
 	KindCount
 )
+
+// ReleasedKindCount is the number of kinds in MinWireVersion.
+const ReleasedKindCount = KindNextProposal
+
+// MaxControlBatchSize bounds an encoded batch in ClassControl, in bytes.
+const MaxControlBatchSize = 4 << 10
+
+// MayUseControlClass reports whether an encoded message is a batch so small that it may share a write with votes. That needs wire version 4.
+func MayUseControlClass(encoded []byte) bool {
+	return len(encoded) > 0 && len(encoded) <= MaxControlBatchSize && Kind(encoded[0]) == KindBatch
+}
 
 // Message is a value that replicas exchange.
 type Message interface {
@@ -127,6 +139,7 @@ var kinds = [KindCount]kindDescription{
 	KindLateBatch:             describeKind[LateBatch]("late_batch", ClassControl),
 	KindInventory:             describeKind[Inventory]("inventory", ClassControl),
 	KindCertificateRelay:      describeKind[CertificateRelay]("certificate_relay", ClassControl),
+	KindNextProposal:          describeKind[NextProposal]("next_proposal", ClassControl),
 }
 
 // String returns the name of the kind.
@@ -279,3 +292,6 @@ func (*CertificateRelay) Kind() Kind { return KindCertificateRelay }
 
 // Kind implements Message.
 func (*Inventory) Kind() Kind { return KindInventory }
+
+// Kind implements Message.
+func (*NextProposal) Kind() Kind { return KindNextProposal }

@@ -87,6 +87,7 @@ func newTestMessagesOf(version Version) []Message {
 		&RelayRequest{Relay: 2, Direct: []MemberID{3}, Batch: batch}, &MissedBatch{Position: batch.Position},
 		&CertificateRelay{Certificate: last.Certificate, Receivers: []MemberID{2, 3}}, &LateBatch{LanePosition: batch.LanePosition},
 		&Inventory{State: ReceiverPaused, Runs: []HeldRun{{First: lanes[0], DigestPrefixes: []uint32{7}}}},
+		&NextProposal{Interval: 14},
 	}
 }
 

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol/signing"
 )
@@ -43,6 +44,14 @@ func (c *Committee) VerifyProposal(proposal *Proposal) error {
 	}
 	return c.VerifyHeader(proposal.Block)
 }
+
+// NextProposal precedes a proposal, and says when the leader will send the next one if it has work. It needs wire version 4.
+type NextProposal struct {
+	Interval time.Duration
+}
+
+// Code implements Codable.
+func (n *NextProposal) Code(c *Codec) { Uint64(c, &n.Interval) }
 
 // Phase is the kind of a vote or certificate.
 type Phase uint8

@@ -47,7 +47,10 @@ func (s *server) deliverFrame(meter *workMeter, from protocol.MemberID, class pr
 	isOverBudget := false
 	checkBudget := func() { isOverBudget = class == protocol.ClassBatch && n.IsOverBudget(from) }
 	s.loop.runPeerEvent(meter, func() {
-		if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
+		// The control connection is never left unread, so the budget drops a batch that has arrived on it.
+		if class != message.Kind().Class() && n.IsOverBudget(from) {
+			s.counters.countEvent("origin_throttled")
+		} else if s.interceptor == nil || s.interceptor.AcceptMessage(from, message) {
 			n.HandleMessage(from, epoch, message)
 		}
 		isFromLeader = n.GetLeader() == from
@@ -70,7 +73,8 @@ func decodeFrame(class protocol.Class, payload []byte) (protocol.Epoch, protocol
 	if err != nil {
 		return 0, nil, err
 	}
-	if kind := message.Kind(); kind.Class() != class {
+	isSmallBatch := class == protocol.ClassControl && protocol.MayUseControlClass(payload)
+	if kind := message.Kind(); kind.Class() != class && !isSmallBatch {
 		return 0, nil, fmt.Errorf("%s message arrived in class %d, expected class %d", kind, class, kind.Class())
 	}
 	return epoch, message, nil

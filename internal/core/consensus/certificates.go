@@ -48,12 +48,11 @@ func (e *Engine) AddCertificate(certificate *protocol.Certificate) {
 	if id.Compare(e.getHighestCertifiedID()) > 0 {
 		e.highestCertificate = certificate
 		e.relayConflictingProposal(id)
+		e.sampleLatency(&e.blockInterval.PrepareLatency, id)
 	}
 	if certificate.Phase == protocol.PhaseCommit {
 		e.chain.AddCommitCertificate(certificate)
-		if entry := e.view.proposals[id.Sequence]; entry != nil {
-			e.blockLatency.AddSample(e.runtime.Now() - entry.ProposedAt)
-		}
+		e.sampleLatency(&e.blockInterval.CommitLatency, id)
 		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *protocol.Collector[*protocol.Vote]) bool { return key.sequence <= id.Sequence })
 		// Proposals outlive their commit for a while, so that a conflicting one is still recognized.
 		maps.DeleteFunc(e.view.proposals, func(sequence protocol.Sequence, _ *proposedBlock) bool { return sequence+4 <= id.Sequence })
@@ -92,13 +91,17 @@ func (e *Engine) FindMissingHighest() *protocol.HeaderRequest {
 	return &protocol.HeaderRequest{Sequence: id.Sequence, Hash: id.Hash, Count: 1}
 }
 
-// voteToCommit sends COMMIT for the highest certificate of this view once it is durable.
-func (e *Engine) voteToCommit() {
+// voteToCommit sends COMMIT for the highest certificate of this view once it is durable. Unless it can share the sync
+// of a PREPARE that has just been queued, it may wait briefly for the next one.
+func (e *Engine) voteToCommit(hasQueuedPrepare bool) {
 	if e.highest.Block == nil {
 		return
 	}
 	id := e.highest.ID()
 	if id.View != e.votes.EnteredView() || id.Sequence <= max(e.view.lastCommitted, e.chain.GetCertifiedID().Sequence) {
+		return
+	}
+	if !hasQueuedPrepare && !e.schedule.IsCommitDue() {
 		return
 	}
 	e.view.lastCommitted = id.Sequence

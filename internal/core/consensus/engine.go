@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"mirova.example/viewsync/internal/core/cadence"
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/groupcommit"
@@ -28,6 +29,7 @@ type Config struct {
 	Evidence *safety.Evidence
 	Lanes    *mempool.Lanes
 	Requests *mempool.HeaderRequests
+	Schedule *cadence.Schedule
 	// MayVote reports whether this process may sign votes, claims and proposals.
 	MayVote func() bool
 	// OnViewEntered is called for each view that is entered, and returns its selector if this replica leads it.
@@ -49,6 +51,7 @@ type Engine struct {
 	evidence      *safety.Evidence
 	lanes         *mempool.Lanes
 	requests      *mempool.HeaderRequests
+	schedule      *cadence.Schedule
 	mayVote       func() bool
 	onViewEntered func(view protocol.View) *mempool.Selector
 
@@ -64,12 +67,11 @@ type Engine struct {
 	// firstLeadableView excludes the views that an earlier process may have started.
 	firstLeadableView protocol.View
 	// viewChanges holds each replica's latest VIEW-CHANGE, and claims those of their claims that have not proved invalid.
-	viewChanges []*protocol.ViewChange
-	claims      *protocol.Collector[*protocol.Claim]
-	clock       *blockClock
-	blockPacer  *environment.Pacer
-	// blockLatency is the time from a proposal to its commit certificate.
-	blockLatency peers.Latency
+	viewChanges   []*protocol.ViewChange
+	claims        *protocol.Collector[*protocol.Claim]
+	clock         *blockClock
+	blockPacer    *environment.Pacer
+	blockInterval *cadence.Interval
 	// neededCertificateAt is when a certificate from a peer last advanced the state.
 	neededCertificateAt time.Duration
 	// nextCheckpointAt is the time until which this replica, as a leader, may defer checkpoints.
@@ -116,10 +118,11 @@ func NewEngine(config Config) *Engine {
 	return &Engine{
 		runtime: config.Runtime, identity: config.Identity, committee: committee, tuning: config.Tuning, timing: config.Peers.Timing(),
 		peers: config.Peers, verifier: config.Verifier, chain: config.Chain, log: config.Log, votes: config.Votes, evidence: config.Evidence,
-		lanes: config.Lanes, requests: config.Requests,
+		lanes: config.Lanes, requests: config.Requests, schedule: config.Schedule,
 		mayVote: config.MayVote, onViewEntered: config.OnViewEntered,
 		viewChanges: make([]*protocol.ViewChange, committee.MemberCount()), claims: protocol.NewCollector[*protocol.Claim](committee),
 		clock: newBlockClock(config), blockPacer: environment.NewPacer(config.Runtime),
+		blockInterval: cadence.NewInterval(config.Peers.Timing(), config.Tuning),
 	}
 }
 
@@ -266,9 +269,11 @@ func (e *Engine) Advance() {
 	e.sendClockReading()
 	e.checkRelays()
 	e.proposeBlock()
+	hasQueuedPrepare := false
 	for e.prepareNextBlock() {
+		hasQueuedPrepare = true
 	}
-	e.voteToCommit()
+	e.voteToCommit(hasQueuedPrepare)
 }
 
 // Retransmit resends what this replica has outstanding, if nothing has committed since the last check. Checks are

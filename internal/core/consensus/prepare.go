@@ -146,7 +146,11 @@ func (e *Engine) prepareNextBlock() bool {
 	e.clock.RecordPrepare(id.Rank())
 	e.votes.RecordPrepare(id)
 	entry.preparedAt = e.runtime.Now()
-	e.persistVotes(func() { e.sendVote(protocol.PhasePrepare, id) })
+	e.schedule.RecordPrepareQueued()
+	e.persistVotes(func() {
+		e.sendVote(protocol.PhasePrepare, id)
+		e.schedule.RecordPrepareSent(entry.ProposedAt)
+	})
 	return true
 }
 

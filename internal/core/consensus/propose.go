@@ -13,10 +13,6 @@ const (
 	maxInFlightWeight = maxUncommittedWeight / 2
 )
 
-// loadedPacingFactor lengthens the block interval of a loaded cluster. Its requests then wait mostly for
-// signature checks and execution, which the latency of blocks leaves out; see journal/pacing.md.
-const loadedPacingFactor = 3
-
 // checkpointTimeouts is the period, in base timeouts, below which a busy leader defers checkpoints.
 const checkpointTimeouts = 10
 
@@ -70,14 +66,10 @@ func (e *Engine) proposeBlock() {
 		return
 	}
 	block := e.scheduleCheckpoint(e.committee.NewChild(parent, content))
-	e.sendProposal(block)
 	if block.Weight() < blockWeight {
-		percent := e.tuning.PacingPercent
-		if e.timing.IsLoaded() {
-			percent *= loadedPacingFactor
-		}
-		e.blockPacer.StartInterval(e.timing.GetPacedInterval(e.getBlockInterval(), &e.blockLatency, 2, percent))
+		e.startInterval(block)
 	}
+	e.sendProposal(block)
 }
 
 // selectContent returns the content of the child of parent, and whether anything waits for that block.

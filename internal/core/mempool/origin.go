@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"mirova.example/viewsync/internal/core/cadence"
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
@@ -37,9 +38,11 @@ type Origin struct {
 	lanes        *Availability
 	lane         *lane
 	disseminator *Disseminator
+	schedule     *cadence.Schedule
 
-	// queued holds admitted requests that are in no batch yet.
-	queued []*protocol.Request
+	// queued holds admitted requests that are in no batch yet. It has not been empty since queuedAt.
+	queued   []*protocol.Request
+	queuedAt time.Duration
 	// unordered holds the sealed batches that have not committed, in order.
 	unordered []sealedBatch
 	// last is the position of the last sealed batch; zero if the next one starts an incarnation.
@@ -47,8 +50,6 @@ type Origin struct {
 	// weight and memberWeights count queued and unordered requests.
 	weight        int
 	memberWeights []int
-	pacer         *environment.Pacer
-	latency       peers.Latency
 	headroom      headroom
 
 	// credit, which is 0 before the first delivery, bounds the weight that no quorum has acknowledged, so no leader can
@@ -65,11 +66,11 @@ type sealedBatch struct {
 func (b sealedBatch) getRequestWeight() int { return int(b.Weight) - protocol.EmptyBatchWeight }
 
 // NewOrigin returns an origin with no requests.
-func NewOrigin(runtime environment.Runtime, identity *protocol.Identity, timing *peers.Timing, tuning *environment.Tuning, lanes *Availability, disseminator *Disseminator) *Origin {
+func NewOrigin(identity *protocol.Identity, schedule *cadence.Schedule, lanes *Availability, disseminator *Disseminator) *Origin {
 	return &Origin{
-		runtime: runtime, identity: identity, timing: timing, tuning: tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
-		disseminator: disseminator, pacer: environment.NewPacer(runtime), memberWeights: make([]int, identity.Committee.QuotaCount()),
-		headroom: newHeadroom(runtime, identity.Committee, identity.Self),
+		runtime: lanes.runtime, identity: identity, timing: lanes.timing, tuning: lanes.tuning, lanes: lanes, lane: &lanes.lanes[identity.Self],
+		disseminator: disseminator, schedule: schedule, memberWeights: make([]int, identity.Committee.QuotaCount()),
+		headroom: newHeadroom(lanes.runtime, identity.Committee, identity.Self),
 	}
 }
 
@@ -86,6 +87,9 @@ func (o *Origin) InheritRequests(previous *Origin) {
 // queueRequest drops a request whose key has been retired since it was checked.
 func (o *Origin) queueRequest(request *protocol.Request) {
 	if !o.identity.Committee.IsKeyRetired(request.Key) {
+		if len(o.queued) == 0 {
+			o.queuedAt = o.runtime.Now()
+		}
 		o.queued = append(o.queued, request)
 		o.countRequest(request, 1)
 	}
@@ -168,31 +172,42 @@ func (o *Origin) measureNextBatch() (requestCount, weight int) {
 	return requestCount, weight
 }
 
-// Advance seals the queued requests, as the batch interval allows.
+// Advance seals each full batch at once, and the remaining requests when the schedule says so.
 func (o *Origin) Advance() {
-	if len(o.queued) == 0 || !o.pacer.IsReady() {
-		return
+	for len(o.queued) > 0 && o.lane.weight < o.timing.GetOwnLaneWeight()*3/2 {
+		count, weight := o.measureNextBatch()
+		if count < len(o.queued) {
+			o.sealBatch(count)
+			continue
+		}
+		isOverLimit := weight < getMinFullWeight(o.identity.Committee) && len(o.unordered) > o.getUnorderedLimit()
+		if isOverLimit || !o.schedule.IsSealDue(o.queuedAt) {
+			return
+		}
+		batch := o.sealBatch(count)
+		o.schedule.RecordSeal(int(batch.Size))
 	}
-	o.pacer.StartInterval(o.timing.GetPacedInterval(o.tuning.BatchInterval, &o.latency, 3, o.tuning.PacingPercent))
+}
+
+// sealBatch signs and sends the first requestCount queued requests.
+func (o *Origin) sealBatch(requestCount int) *protocol.Batch {
 	if o.last.Incarnation == 0 {
 		// The random offset keeps clear of the unordered batches of a process that crashed.
 		nonce := o.runtime.NewNonce()
 		o.last.Incarnation = o.lane.committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
 	}
-	for len(o.queued) > 0 && o.lane.weight < o.timing.GetOwnLaneWeight()*3/2 {
-		count, weight := o.measureNextBatch()
-		if count == len(o.queued) && weight < getMinFullWeight(o.identity.Committee) && len(o.unordered) > o.getUnorderedLimit() {
-			return
-		}
-		o.last.Number++
-		item := &Item{Batch: o.identity.NewBatch(o.last, o.queued[:count]), verification: verified}
-		clear(o.queued[:count])
-		o.queued = o.queued[count:]
-		o.unordered = append(o.unordered, sealedBatch{Item: item, undeliveredWeight: o.weight - o.deliveredWeight})
-		item.isRelayed = o.disseminator.SendBatch(item.Batch)
-		o.lanes.insert(item)
-	}
+	o.last.Number++
+	item := &Item{Batch: o.identity.NewBatch(o.last, o.queued[:requestCount]), verification: verified}
+	clear(o.queued[:requestCount])
+	o.queued = o.queued[requestCount:]
+	o.unordered = append(o.unordered, sealedBatch{Item: item, undeliveredWeight: o.weight - o.deliveredWeight})
+	item.isRelayed = o.disseminator.SendBatch(item.Batch)
+	o.lanes.insert(item)
+	return item.Batch
 }
+
+// GetSubmitTime is cadence.Schedule.GetSubmitTime.
+func (o *Origin) GetSubmitTime() (delay, interval time.Duration) { return o.schedule.GetSubmitTime() }
 
 // HandleCommit takes a committed batch of any lane.
 func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
@@ -206,7 +221,6 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 		if o.deliveredCount == 0 {
 			o.recordDelivery()
 		}
-		o.latency.AddSample(o.runtime.Now() - o.unordered[0].receivedAt)
 		o.removeOldestBatch()
 	case o.last.Incarnation > 0 && ref.Position.Incarnation >= o.last.Incarnation:
 		o.runtime.Mark("own_lane_superseded")

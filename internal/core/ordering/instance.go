@@ -5,6 +5,7 @@ package ordering
 import (
 	"time"
 
+	"mirova.example/viewsync/internal/core/cadence"
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/consensus"
 	"mirova.example/viewsync/internal/core/environment"
@@ -103,7 +104,8 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
 	i.disseminator = mempool.NewDisseminator(i.lanes)
 	i.availability = mempool.NewAvailability(i.lanes)
-	i.origin = mempool.NewOrigin(runtime, identity, timing, config.Tuning, i.availability, i.disseminator)
+	schedule := cadence.NewSchedule(runtime, timing, config.Tuning)
+	i.origin = mempool.NewOrigin(identity, schedule, i.availability, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(config.Peers.QuorumClock(), identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Peers, config.Verifier, i.requests)
 	config.Chain.SetBatchSource(i)
@@ -111,7 +113,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	engineConfig := consensus.Config{
 		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Peers: config.Peers, Verifier: config.Verifier,
 		Chain: config.Chain, Log: config.Log, Votes: config.Votes, Evidence: config.Evidence, Lanes: i.lanes, Requests: i.requests,
-		MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
+		Schedule: schedule, MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)

@@ -9,6 +9,8 @@ func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Messag
 	switch m := message.(type) {
 	case *protocol.Proposal:
 		i.HandleProposal(from, m)
+	case *protocol.NextProposal:
+		i.HandleNextProposal(from, m)
 	case *protocol.Certificate:
 		i.HandleCertificate(from, m)
 	case *protocol.CertificateRelay:

@@ -34,5 +34,5 @@ func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
 func (t *Table) IsNearAndHealthy(member protocol.MemberID) bool {
 	peer, tolerance := &t.peers[member], t.committee.TickInterval()/4
 	return t.isVoting(peer) && t.clock.Now()-peer.HeardAt < t.committee.StatusInterval*5/4 && peer.Status.Epoch == t.committee.Epoch &&
-		peer.roundTrip.getMean() <= t.timing.meanRoundTrip*5/4+tolerance
+		peer.roundTrip.GetMean() <= t.timing.meanRoundTrip*5/4+tolerance
 }

@@ -117,7 +117,7 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 		return peer.roundTrip.GetMinimum(), peer.roundTrip.sampleCount > 1
 	})
 	update(&t.meanRoundTrip, t.meanRoundTrip+t.TickInterval(), func(peer *Peer) (time.Duration, bool) {
-		return peer.roundTrip.getMean(), table.canVote(peer)
+		return peer.roundTrip.GetMean(), table.canVote(peer)
 	})
 	update(&t.distance, t.roundTrip, func(peer *Peer) (time.Duration, bool) {
 		return peer.distance.getLowest(), peer.roundTrip.sampleCount >= minDistanceSampleCount

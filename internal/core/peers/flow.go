@@ -106,20 +106,17 @@ func (t *Table) GetOriginLaneWeight(origin protocol.MemberID) int {
 	return int(t.committee.LaneWeight) * factor
 }
 
-// GetPacedInterval returns the interval between batches or blocks whose commit takes latency, of which
-// roundTripCount round trips are network delay. The rest is time in the queues of disks and CPUs. Each
-// batch or block adds a fixed cost to those queues, so the interval is percent of that time.
-func (t *Timing) GetPacedInterval(configured time.Duration, latency *Latency, roundTripCount time.Duration, percent int) time.Duration {
-	shortest, longest := configured, t.NetworkTimeout()/8
-	if t.GetWindowFactor() > 1 {
-		// More than a few per round trip save little latency, and long intervals fill the links in bursts.
-		shortest = max(configured, min(t.distance/2, configured*5/2), t.distance/6)
-		longest = min(2*shortest, longest)
+// GetShortestInterval returns the least time between batches or blocks, which is configured on a local network. More than
+// a few per round trip save little latency.
+func (t *Timing) GetShortestInterval(configured time.Duration) time.Duration {
+	if t.GetWindowFactor() == 1 {
+		return configured
 	}
-	shortest = max(shortest, t.GetLoadInterval())
-	queueing := latency.GetMinimum() - roundTripCount*t.roundTrip
-	return max(shortest, min(queueing*time.Duration(percent)/100, longest))
+	return max(configured, min(t.distance/2, configured*5/2), t.distance/6)
 }
+
+// GetMaxInterval bounds the time by which pacing delays a batch or a block.
+func (t *Timing) GetMaxInterval() time.Duration { return t.NetworkTimeout() / 8 }
 
 // GetBatchLag returns how long a batch may trail its proposal. The detour through a relay is a whole round trip if
 // origin, leader and this replica share a site. The lower limit covers the scheduling delays of busy machines.

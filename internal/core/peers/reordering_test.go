@@ -16,7 +16,7 @@ func TestStatusThatALaterOneHasOvertakenGivesNoRoundTrip(t *testing.T) {
 	clock.now += time.Minute
 	receiveStatus := func(sentAt, roundTrip time.Duration) time.Duration {
 		table.RecordStatus(1, &protocol.Status{SentAt: sentAt, Echo: clock.now - roundTrip}, 0)
-		return table.peers[1].roundTrip.getMean()
+		return table.peers[1].roundTrip.GetMean()
 	}
 	require.Equal(t, receiveStatus(5*time.Second, 2*time.Millisecond), 2*time.Millisecond)
 	require.Equal(t, receiveStatus(3*time.Second, 2*time.Second), 2*time.Millisecond)

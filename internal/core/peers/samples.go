@@ -24,7 +24,8 @@ func (l *Latency) listSamples() []time.Duration {
 // GetMinimum follows a lasting change and ignores a spike. It returns 0 before the first sample.
 func (l *Latency) GetMinimum() time.Duration { return slices.Min(l.listSamples()) }
 
-func (l *Latency) getMean() time.Duration {
+// GetMean returns 0 before the first sample.
+func (l *Latency) GetMean() time.Duration {
 	var sum time.Duration
 	for _, sample := range l.listSamples() {
 		sum += sample

@@ -35,7 +35,8 @@ type channel struct {
 // session is one connection of a channel.
 type session struct {
 	*link.Connection
-	closed chan struct{}
+	wireVersion int
+	closed      chan struct{}
 	// isConfirmed is set once the peer's Hello has shown that it installed the connection too.
 	isConfirmed atomic.Bool
 	// isReading is false while the reader handles a frame or is throttled, which is not silence.

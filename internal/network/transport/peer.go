@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/internal/network/dial"
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -74,7 +75,7 @@ func (p *peer) installSession(c *channel, connection *link.Connection) *session 
 	if c.class == protocol.ClassBulk {
 		connection.SetPaceFunc(p.transport.bulkPacer.newPaceFunc(p.id))
 	}
-	s := &session{Connection: connection, closed: make(chan struct{})}
+	s := &session{Connection: connection, wireVersion: handshake.GetWireVersion(connection), closed: make(chan struct{})}
 	c.replaceSession(s)
 	c.statistics.connectCount.Add(1)
 	p.notifyDialers()

@@ -143,10 +143,17 @@ func (t *Transport) EnqueueReliable(outbox *Outbox, to protocol.MemberID, class 
 }
 
 func (t *Transport) enqueueFrame(outbox *Outbox, to protocol.MemberID, class protocol.Class, payload []byte, enqueue enqueueFunc) {
-	if peers := t.listPeers(); int(to) < len(peers) {
-		if connection := peers[to].channels[class].enqueueFrame(payload, enqueue); connection != nil {
-			outbox.connections[class] = append(outbox.connections[class], connection)
-		}
+	peers := t.listPeers()
+	if int(to) >= len(peers) {
+		return
+	}
+	selected := peers[to].selectChannel(outbox, class, payload)
+	if selected == nil {
+		return
+	}
+	connection := selected.enqueueFrame(payload, enqueue)
+	if connection != nil {
+		outbox.connections[selected.class] = append(outbox.connections[selected.class], connection)
 	}
 }
 

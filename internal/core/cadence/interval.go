@@ -1,0 +1,80 @@
+package cadence
+
+import (
+	"time"
+
+	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
+)
+
+const (
+	// loadedPacingFactor lengthens the interval of a loaded cluster. Its requests then wait mostly for
+	// signature checks and execution, which the latency of blocks leaves out; see journal/pacing.md.
+	loadedPacingFactor = 3
+	// originCost, times Tuning.PacingPercent, lengthens the interval for each origin in a block. Each sends a batch to every
+	// replica in each interval, whatever its load. See journal/one-clock.md.
+	originCost = 500 * time.Microsecond
+	// certificateLead is the time by which a follower should hold the prepare certificate of a block before the next
+	// proposal arrives.
+	certificateLead = 500 * time.Microsecond
+	// smoothingDivisor limits each change of the interval, because clients act on a prediction that is one interval old.
+	smoothingDivisor = 4
+)
+
+// Interval chooses the time between two partly filled blocks of a leader.
+type Interval struct {
+	timing *peers.Timing
+	tuning *environment.Tuning
+
+	// PrepareLatency and CommitLatency are the times from a proposal to its two certificates.
+	PrepareLatency, CommitLatency peers.Latency
+	current                       time.Duration
+}
+
+// NewInterval returns an Interval without samples.
+func NewInterval(timing *peers.Timing, tuning *environment.Tuning) *Interval {
+	return &Interval{timing: timing, tuning: tuning}
+}
+
+// ChooseNext returns the interval after a block with batches of originCount origins. It is at least configured.
+// alignsVotes is set if the followers broadcast their votes, and blocks follow each other without a pause.
+func (i *Interval) ChooseNext(configured time.Duration, originCount int, alignsVotes bool) time.Duration {
+	shortest := i.timing.GetShortestInterval(configured)
+	if i.tuning.PacingPercent == 0 {
+		return max(shortest, i.timing.GetLoadInterval())
+	}
+	longest := i.timing.GetMaxInterval()
+	if i.timing.GetWindowFactor() > 1 {
+		// Long intervals fill the links in bursts.
+		longest = min(2*shortest, longest)
+	}
+	target := max(i.getQueueingShare(), configured+i.getShare(time.Duration(originCount)*originCost))
+	if alignsVotes {
+		target = max(target, i.getVotePeriod(shortest))
+	}
+	target = min(target, longest)
+	i.current = max(i.current+(target-i.current)/smoothingDivisor, shortest, i.timing.GetLoadInterval())
+	return i.current
+}
+
+func (i *Interval) getShare(duration time.Duration) time.Duration {
+	return duration * time.Duration(i.tuning.PacingPercent) / 100
+}
+
+// getQueueingShare returns a share of the time that a commit spends in the queues of disks and CPUs, to which each
+// block adds a fixed cost.
+func (i *Interval) getQueueingShare() time.Duration {
+	share := i.getShare(i.CommitLatency.GetMinimum() - 2*i.timing.RoundTrip())
+	if i.timing.IsLoaded() {
+		return share * loadedPacingFactor
+	}
+	return share
+}
+
+// getVotePeriod returns the interval at which a follower's COMMIT falls due with its PREPARE of a later block. The
+// COMMIT follows the PREPARE of its own block by one hop and one sync, which is a whole number of such intervals.
+func (i *Interval) getVotePeriod(shortest time.Duration) time.Duration {
+	hop := i.timing.Distance() / 2
+	intervalCount := max(hop/max(shortest, 1), 1)
+	return (i.PrepareLatency.GetMean() - hop + certificateLead) / intervalCount
+}
