@@ -165,6 +165,10 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 			if s := r.client.getSession(message.Stream); s != nil {
 				s.handleRefusal(r.id, message)
 			}
+		case *clientapi.Schedule:
+			if s := r.client.getSession(message.Stream); s != nil {
+				s.update(func(time.Duration) { s.state.HandleSchedule(r.id, message) })
+			}
 		case *clientapi.Response:
 			c.handleResponse(message)
 		case *clientapi.EpochProofs:

@@ -22,7 +22,7 @@ const (
 	DefaultQueueSize  = 4 << 20
 )
 
-// The default send interval grows with the cluster, as the origin's own batch interval does.
+// The send interval without a schedule from the origin grows with the cluster, as the origin's own batch interval does.
 const (
 	sendIntervalPerReplica = 100 * time.Microsecond
 	maxDefaultSendInterval = 3 * time.Millisecond
@@ -43,9 +43,8 @@ type SessionOptions struct {
 	WindowSize int
 	// QueueSize bounds all unfinished requests. Those beyond the window wait unsigned.
 	QueueSize int
-	// SendInterval is the least time between two writes to the origin. The default is 0.1 ms per
-	// replica, at most 3 ms. The session lengthens it while requests wait in the cluster's queues, and
-	// up to fourfold while many small requests are in flight.
+	// SendInterval is the least time between two writes to the origin. By default the session writes just in time for
+	// each batch of the origin, and at least every 25 ms.
 	SendInterval time.Duration
 	// SubscribeToAll takes replies from every replica, not only from the fastest f+1 and a few more.
 	// It hides the failure of a replying replica completely, but more than doubles the cost of replies,
@@ -84,8 +83,6 @@ type Session struct {
 	unflushed   []*connection
 	timer       *time.Timer
 	timerAt     time.Duration
-	// nextPartialAt is the end of GetSendDelay.
-	nextPartialAt time.Duration
 }
 
 // OpenSession registers a session with the cluster. The caller must close it.
@@ -141,6 +138,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
 		ScalesWindow:     options.WindowSize == 0,
 		SendInterval:     cmp.Or(options.SendInterval, min(time.Duration(len(c.listReplicas()))*sendIntervalPerReplica, maxDefaultSendInterval)),
+		FollowsOrigin:    options.SendInterval == 0,
 		NewNonce:         newNonce, Send: s.enqueueMessage, OnOpen: onOpen,
 	})
 	c.sessions[s.stream] = s

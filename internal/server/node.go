@@ -81,6 +81,11 @@ func (s *server) submitRequests(verified []*protocol.Request) (acceptedCount int
 	return acceptedCount, err
 }
 
+func (s *server) getSubmitTime() (delay, interval time.Duration) {
+	s.loop.runEvent(func() { delay, interval = s.node.Load().GetSubmitTime() })
+	return delay, interval
+}
+
 func (s *server) routeReplies(replies []protocol.Reply) {
 	if !s.isForgingReplies() {
 		s.frontend.HandleReplies(replies)

@@ -169,7 +169,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		return nil, err
 	}
 	s.frontend, err = frontend.New(frontend.Config{
-		Committee: s.identity.Committee, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests,
+		Committee: s.identity.Committee, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests, GetSubmitTime: s.getSubmitTime,
 		GetParticipants: func() *protocol.Participants { return s.node.Load().Executor().GetParticipants() },
 		HandleQuery: func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
 			return s.queries.HandleQuery(ctx, key, payload)

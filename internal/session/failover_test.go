@@ -146,24 +146,6 @@ func TestGrowingQueuesDoNotChangeTheOrigin(t *testing.T) {
 	}
 }
 
-func TestSendIntervalGrowsWithQueueingButNotWithDistance(t *testing.T) {
-	for name, test := range map[string]struct{ linkDelay, queueing, expected time.Duration }{
-		"distance": {linkDelay: 34 * millisecond},
-		"queueing": {linkDelay: 2 * millisecond, queueing: 160 * millisecond, expected: 20 * millisecond},
-	} {
-		m := newModel(t, 4, 1)
-		m.delay = test.linkDelay
-		c := m.addClient(nil)
-		m.runFor(time.Second)
-		m.behaviors = slices.Repeat([]behavior{{extraDelay: test.queueing}}, 4)
-		c.offerLoad(5 * time.Second)
-		if actual := c.session.getSendInterval().Round(millisecond); actual != test.expected {
-			t.Errorf("%s: send interval is %v, expected %v", name, actual, test.expected)
-		}
-		c.requireAllSaved(400 * millisecond)
-	}
-}
-
 func TestLargeBacklogIsNotCopiedBeforeTheTimeout(t *testing.T) {
 	m, c := startLoadedClient(t, 1)
 	m.stalledUntil = m.now + 200*millisecond

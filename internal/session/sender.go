@@ -22,15 +22,6 @@ const (
 
 	// immediateResendWeight is a backlog so small that resending it is cheaper than waiting for it.
 	immediateResendWeight = 64 << 10
-	// The send interval is at least the queueing time divided by queueingPerSendInterval, up to a limit.
-	queueingPerSendInterval = 8
-	maxPacedSendInterval    = 25 * time.Millisecond
-	// With denseRequestCount requests in flight whose signatures are most of their weight, the send interval
-	// grows denseIntervalFactor times, while sendsPerLatency sends still fit in one latency.
-	denseRequestCount   = 12
-	smallRequestWeight  = 1600
-	denseIntervalFactor = 4
-	sendsPerLatency     = 4
 	// submitSize is the size at which a Submit takes no further request.
 	submitSize = 64 << 10
 )
@@ -53,7 +44,8 @@ type sender struct {
 	// isStopAndWait limits the window to the oldest request until that is confirmed. A timeout may mean
 	// a stalled cluster or lost replies as well as a failed origin, so each costs only one request.
 	isStopAndWait bool
-	sendAt        time.Duration
+	// sendAt is the end of the delay after a refusal.
+	sendAt time.Duration
 
 	// The first previousCount calls were sent through previousOrigin, which did not refuse them and was left at leftAt. While
 	// they are being confirmed anyway, resendAt postpones their resending: under overload it would
@@ -224,7 +216,7 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	if !s.canSendNextCall() {
 		return Never
 	}
-	if sendAt := max(t.sendAt, t.resendAt); now < sendAt {
+	if sendAt := s.getSendTime(); now < sendAt {
 		return sendAt
 	}
 	if preferred := s.origins.preferred; t.hasOrigin && t.origin != preferred && t.previousCount == 0 && s.origins.isUsable(now, preferred) {
@@ -244,19 +236,8 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 		s.sendSubmit(t.origin, copyRequests(s.takeCalls(now)))
 	}
 	s.startProbeIfDue(now)
-	t.sendAt = now + s.getSendInterval()
+	s.sendTimes.lastSentAt = now
 	return Never
-}
-
-// getSendInterval grows with the time that requests spend in queues, and for a dense stream of small ones. The
-// requests of one send share a signature, and a saturated cluster would make them wait anyway.
-func (s *Session) getSendInterval() time.Duration {
-	t := &s.sender
-	paced := (t.roundLatency.value - t.roundLatency.lowest) / queueingPerSendInterval
-	if t.sentCount >= denseRequestCount && t.sentWeight < t.sentCount*smallRequestWeight {
-		paced = max(paced, min(denseIntervalFactor*s.config.SendInterval, t.roundLatency.value/sendsPerLatency))
-	}
-	return max(s.config.SendInterval, min(paced, maxPacedSendInterval))
 }
 
 func (s *Session) canSendNextCall() bool {

@@ -55,6 +55,8 @@ type Config struct {
 	ScalesWindow bool
 	// SendInterval is the least time between two sends of new requests, which coalesces them.
 	SendInterval time.Duration
+	// FollowsOrigin replaces SendInterval with the schedule of the origin, once that has sent one.
+	FollowsOrigin bool
 	// SubscribeToAll always takes replies from every replica; see subscriptions.
 	SubscribeToAll bool
 
@@ -70,6 +72,8 @@ type Config struct {
 type Call struct {
 	// Request needs InstructionCount and Payload from the caller. The session sets the other fields, and signs copies.
 	Request protocol.Request
+	// IsDue says that the caller has waited for GetNextSendTime itself, or has a full request, so the session does not wait.
+	IsDue bool
 	// OnDone runs once, in order of submission, when Reply or Err is set. It must not call the Session.
 	OnDone func(*Call)
 	// Reply is what f+1 replicas answered. Its status is ReplyExecuted.
@@ -118,6 +122,7 @@ type Session struct {
 	signedCount int
 
 	sender        sender
+	sendTimes     sendTimes
 	hedging       hedging
 	latencyProbe  latencyProbe
 	origins       origins

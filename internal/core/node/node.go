@@ -274,6 +274,11 @@ func (n *Node) SubmitRequests(requests []*protocol.Request) (int, error) {
 	return count, err
 }
 
+// GetSubmitTime returns the delay after which a client should send its next requests, and the period of later such times or 0.
+func (n *Node) GetSubmitTime() (delay, interval time.Duration) {
+	return n.instance.Origin().GetSubmitTime()
+}
+
 // BeginShutdown refuses new requests and hands over leadership. The node keeps voting.
 func (n *Node) BeginShutdown() {
 	n.isStopping = true

@@ -56,6 +56,7 @@ const (
 	typeQuery
 	typeResponse
 	typeEpochProofs
+	typeSchedule
 )
 
 var constructors = [...]func() Message{
@@ -69,6 +70,7 @@ var constructors = [...]func() Message{
 	typeQuery:       func() Message { return new(Query) },
 	typeResponse:    func() Message { return new(Response) },
 	typeEpochProofs: func() Message { return new(EpochProofs) },
+	typeSchedule:    func() Message { return new(Schedule) },
 }
 
 // Encode returns the frame of message.
@@ -181,6 +183,23 @@ func (*Refusal) getType() messageType { return typeRefusal }
 func (r *Refusal) Code(c *protocol.Codec) {
 	r.SubmitHeader.Code(c)
 	c.Bool(&r.IsOverloaded)
+}
+
+// Schedule follows an accepted Submit, and says when the next one should arrive to be just in time for a batch of the
+// origin. It needs wire version 4.
+type Schedule struct {
+	SubmitHeader
+	// Delay counts from the arrival of the Submit. Interval is the period of later such times, or 0 if they are unknown.
+	Delay, Interval time.Duration
+}
+
+func (*Schedule) getType() messageType { return typeSchedule }
+
+// Code implements protocol.Codable.
+func (s *Schedule) Code(c *protocol.Codec) {
+	s.SubmitHeader.Code(c)
+	protocol.Uint64(c, &s.Delay)
+	protocol.Uint64(c, &s.Interval)
 }
 
 // Subscribe asks for the replies of a session of the connection's key, and replaces the stream's

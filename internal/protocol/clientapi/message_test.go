@@ -17,6 +17,7 @@ func listSampleMessages() []Message {
 		&Refusal{SubmitHeader: sampleHeader, IsOverloaded: true}, &Subscribe{Stream: 1, Session: 5, FirstNumber: 3}, &Unsubscribe{Stream: 1},
 		&Replies{Stream: 1, Replies: []protocol.Reply{{Key: 2, Session: 5, Number: 3, Sequence: 9, Results: []byte{1, 0}}}},
 		&Query{ID: 7, Payload: []byte("question")}, &Response{ID: 7, IsLast: true, Data: []byte("answer")},
+		&Schedule{SubmitHeader: sampleHeader, Delay: 12, Interval: 14},
 	}
 }
 

@@ -220,7 +220,9 @@ func (a *admission) offerTurn(t *turn) bool {
 }
 
 func (a *admission) endTurn(t *turn, isAccepted bool) {
-	if !isAccepted {
+	if isAccepted {
+		a.sendSchedules(t.submissions)
+	} else {
 		for _, entry := range t.submissions {
 			entry.connection.refuse(entry.SubmitHeader, false)
 		}

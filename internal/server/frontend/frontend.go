@@ -44,6 +44,8 @@ type Config struct {
 	Submit func(verified []*protocol.Request) (acceptedCount int, err error)
 	// GetParticipants returns those of the executed state. It may be nil, and must not block.
 	GetParticipants func() *protocol.Participants
+	// GetSubmitTime, unless it is nil, returns the delay after which the node expects further requests, and their period or 0.
+	GetSubmitTime func() (delay, interval time.Duration)
 	// HandleQuery may be nil. Each call runs on its own goroutine.
 	HandleQuery QueryHandler
 	// HandleArchiveQuery gets the queries for which HandleQuery returns query.ErrNeedsArchive.

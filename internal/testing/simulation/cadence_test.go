@@ -33,15 +33,22 @@ type sentPayments struct {
 	dueTimes   []time.Duration
 }
 
+// getSendDelay is the method of the production client.
+func getSendDelay(c *client) time.Duration {
+	if c.session == nil {
+		return 0
+	}
+	return max(c.session.GetNextSendTime()-c.clock.getTime(c.simulation.Now()), 0)
+}
+
 // startGateway submits payments at rate, and collects them for as long as the session of member asks.
 func startGateway(s *Simulation, member protocol.MemberID, rate float64, endAt time.Duration, sent *[]sentPayments) {
 	const paddingSize = 64
 	var dueTimes []time.Duration
-	var nextAt time.Duration
+	c := s.clients[member]
 	sendRequest := func() {
 		*sent = append(*sent, sentPayments{s.SubmitToPreferredOrigin(protocol.KeyID(member), len(dueTimes), paddingSize), dueTimes})
 		dueTimes = nil
-		nextAt = s.Now() + 2*time.Millisecond
 	}
 	var addPayment func()
 	scheduleNext := func() { s.After(time.Duration(s.random.ExpFloat64()/rate*float64(time.Second)), addPayment) }
@@ -51,7 +58,7 @@ func startGateway(s *Simulation, member protocol.MemberID, rate float64, endAt t
 		}
 		dueTimes = append(dueTimes, s.Now())
 		if len(dueTimes) == 1 {
-			s.After(max(nextAt-s.Now(), 0), sendRequest)
+			s.After(getSendDelay(c), sendRequest)
 		}
 		scheduleNext()
 	}

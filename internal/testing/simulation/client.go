@@ -77,7 +77,7 @@ func (c *client) openSession() {
 	c.signingKey, _ = s.epochs.FindLatestKey(c.key)
 	c.session = session.New(session.Config{
 		Committee: c.committee, Key: c.signingKey, Signer: plainKey(c.committee.ClientKeys[c.signingKey].PublicKey), Origin: c.committee.ClientKeys[c.key].Member,
-		WindowWeight: windowWeight, NewNonce: s.newNonce, Send: c.sendMessage, OnOpen: c.finishCall,
+		WindowWeight: windowWeight, FollowsOrigin: true, NewNonce: s.newNonce, Send: c.sendMessage, OnOpen: c.finishCall,
 	})
 	c.refreshConnections()
 }
@@ -107,11 +107,12 @@ func (c *client) updateSession(handleEvent func(now time.Duration)) {
 
 // submit sends a request of instructionCount instructions through c.origin.
 func (c *client) submit(instructionCount, paddingSize int) *Submission {
-	return c.submitCall(instructionCount, paddingSize, true)
+	return c.submitCall(&session.Call{IsDue: true}, instructionCount, paddingSize, true)
 }
 
-func (c *client) submitCall(instructionCount, paddingSize int, isOriginChosen bool) *Submission {
-	s, call := c.simulation, &session.Call{OnDone: c.finishCall}
+func (c *client) submitCall(call *session.Call, instructionCount, paddingSize int, isOriginChosen bool) *Submission {
+	s := c.simulation
+	call.OnDone = c.finishCall
 	if len(c.pending) == 0 {
 		c.freezeClock(s.config.RetryTimeout)
 	}
@@ -185,7 +186,7 @@ func (s *Simulation) SubmitInstructions(key protocol.KeyID, origin protocol.Memb
 // SubmitToPreferredOrigin makes the client with key send a request through the origin that its session chooses. Each
 // instruction has paddingSize unused bytes.
 func (s *Simulation) SubmitToPreferredOrigin(key protocol.KeyID, instructionCount, paddingSize int) *Submission {
-	return s.clients[key].submitCall(instructionCount, paddingSize, false)
+	return s.clients[key].submitCall(&session.Call{IsDue: true}, instructionCount, paddingSize, false)
 }
 
 // SaveRequest submits a request of client 0 to origin and waits up to timeout until it is saved.
@@ -224,7 +225,7 @@ func (c *client) generateLoad(load *Load, isFirst bool) {
 			c.origin = chooseOne(s.random, s.Committee.ListVoters()...)
 		}
 		if len(c.pending) < load.Window {
-			c.submitCall(1+s.random.IntN(1+load.MaxExtraInstructions), load.PaddingSize, isFirst)
+			c.submitCall(&session.Call{}, 1+s.random.IntN(1+load.MaxExtraInstructions), load.PaddingSize, isFirst)
 		}
 		c.generateLoad(load, false)
 	})

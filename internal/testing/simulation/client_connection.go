@@ -183,8 +183,16 @@ func (n *clientConnection) offerSubmit(submit *clientapi.Submit) bool {
 	}
 	if err != nil {
 		n.refuseSubmit(submit, false)
+	} else {
+		n.sendSchedule(submit.SubmitHeader)
 	}
 	return true
+}
+
+func (n *clientConnection) sendSchedule(header clientapi.SubmitHeader) {
+	schedule := &clientapi.Schedule{SubmitHeader: header}
+	schedule.Delay, schedule.Interval = n.target.node.GetSubmitTime()
+	n.deliverEvent(func(time.Duration) { n.client.session.HandleSchedule(n.target.process.replica, schedule) })
 }
 
 func (n *clientConnection) refuseSubmit(submit *clientapi.Submit, isOverloaded bool) {

@@ -1,0 +1,50 @@
+package session
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestNextSendTimeFollowsTheScheduleOfTheOrigin(t *testing.T) {
+	const firstSentAt, sendInterval = time.Second, 3 * millisecond
+	for name, test := range map[string]struct {
+		sender          protocol.MemberID
+		number          uint64
+		delay, interval time.Duration
+		// lastSentAfter and expected count from firstSentAt.
+		lastSentAfter, expected time.Duration
+		hasFixedInterval        bool
+	}{
+		"the next batch":           {delay: 12 * millisecond, expected: 12 * millisecond},
+		"a distant origin":         {delay: 5 * millisecond, interval: 14 * millisecond, lastSentAfter: 20 * millisecond, expected: 33 * millisecond},
+		"an expired time":          {delay: 5 * millisecond, lastSentAfter: 20 * millisecond, expected: 20*millisecond + sendInterval},
+		"another replica":          {sender: 1, delay: 12 * millisecond, expected: sendInterval},
+		"an unknown request":       {number: 1, delay: 12 * millisecond, expected: sendInterval},
+		"a configured interval":    {delay: 12 * millisecond, hasFixedInterval: true, expected: sendInterval},
+		"a delay beyond the limit": {delay: math.MaxInt64, interval: math.MaxInt64, expected: maxScheduledDelay},
+		"negative times":           {delay: math.MinInt64, interval: math.MinInt64, expected: sendInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			committee := &protocol.Committee{}
+			committee.BaseTimeout = 500 * millisecond
+			s := &Session{
+				config: Config{Committee: committee, SendInterval: sendInterval, FollowsOrigin: !test.hasFixedInterval},
+				sender: sender{hasOrigin: true, originEpoch: 1}, calls: []*Call{{sentAt: firstSentAt}}, signedCount: 1,
+			}
+			s.sendTimes.lastSentAt = firstSentAt + test.lastSentAfter
+			header := clientapi.SubmitHeader{FirstNumber: test.number}
+			s.HandleSchedule(test.sender, &clientapi.Schedule{SubmitHeader: header, Delay: test.delay, Interval: test.interval})
+			require.Equal(t, s.getSendTime()-firstSentAt, test.expected)
+
+			s.sender.originEpoch++
+			require.Equal(t, s.getSendTime()-firstSentAt, test.lastSentAfter+sendInterval)
+			s.calls[0].IsDue = true
+			require.Equal(t, s.getSendTime(), 0)
+		})
+	}
+}
