@@ -70,9 +70,6 @@ const (
 	KindCount
 )
 
-// ReleasedKindCount is the number of kinds in MinWireVersion.
-const ReleasedKindCount = KindNextProposal
-
 // MaxControlBatchSize bounds an encoded batch in ClassControl, in bytes.
 const MaxControlBatchSize = 4 << 10
 

@@ -78,3 +78,39 @@ func TestInvalidFrameQuarantinesOnlyItsSender(t *testing.T) {
 		t.Fatalf("messages of %v reached the loop, expected %v", recorder.senders, expected)
 	}
 }
+
+func TestControlConnectionTakesOnlySmallBatchesWithinTheBudget(t *testing.T) {
+	recorder := &recordingInterceptor{}
+	s := startUnconnectedServer(t, func(inner environment.Environment, _ protocol.Identity) (Interceptor, error) {
+		recorder.Environment = inner
+		return recorder, nil
+	})
+	// Replica 0 is no verifier of the batch, so it finds no fault in its signature.
+	encodeBatch := func(origin protocol.MemberID, instructionSize int) []byte {
+		request := &protocol.Request{InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, instructionSize))}
+		position := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: 1}}
+		for {
+			position.Position.Number++
+			batch := protocol.AssembleBatch(position, []*protocol.Request{request}, func(protocol.Hash) protocol.Signature { return protocol.Signature{} })
+			if !s.identity.Committee.IsVerifier(0, batch.Digest) {
+				return protocol.EncodeMessage(0, batch)
+			}
+		}
+	}
+	if _, err := s.HandleFrame(1, protocol.ClassControl, encodeBatch(1, protocol.MaxControlBatchSize)); err == nil {
+		t.Error("a large batch was accepted in the control class")
+	}
+	const sentCount = 100_000
+	small := encodeBatch(2, 100)
+	for range sentCount {
+		if _, err := s.HandleFrame(2, protocol.ClassControl, small); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s.wasQuarantined[2].Load() {
+		t.Fatal("the sender of the small batches is quarantined")
+	}
+	if count := len(recorder.senders); count == 0 || count > sentCount/2 {
+		t.Fatalf("%d of %d small batches reached the node, expected those within the budget", count, sentCount)
+	}
+}

@@ -56,6 +56,8 @@ type Schedule struct {
 	// sending of its PREPARE.
 	preparedAt   time.Duration
 	prepareDelay peers.Latency
+	// commitDeadline ends the wait of a COMMIT for the next PREPARE. It is 0 unless one waits.
+	commitDeadline time.Duration
 
 	// sealAt is when the next batch is expected to be sealed. While awaitsPrepare is set, that batch leaves with the next
 	// PREPARE, or one slack after sealAt.
@@ -106,7 +108,10 @@ func (s *Schedule) RecordAnnouncement(interval time.Duration, route Route, leade
 }
 
 // RecordPrepareQueued notes that a PREPARE waits for the log.
-func (s *Schedule) RecordPrepareQueued() { s.preparedAt = s.clock.Now() }
+func (s *Schedule) RecordPrepareQueued() {
+	s.preparedAt = s.clock.Now()
+	s.commitDeadline = 0
+}
 
 // RecordPrepareSent notes that the PREPARE for a proposal that arrived at proposedAt has been sent.
 func (s *Schedule) RecordPrepareSent(proposedAt time.Duration) {
@@ -174,5 +179,12 @@ func (s *Schedule) IsCommitDue() bool {
 	if s.preparedAt >= s.announcedAt {
 		expectedAt += s.interval
 	}
-	return s.clock.Now() < expectedAt-s.getSlack() || s.commitTimer.IsDue(expectedAt+s.getSlack()/2)
+	if s.commitDeadline == 0 && s.clock.Now() >= expectedAt-s.getSlack() {
+		s.commitDeadline = expectedAt + s.getSlack()/2
+	}
+	if !s.commitTimer.IsDue(s.commitDeadline) {
+		return false
+	}
+	s.commitDeadline = 0
+	return true
 }
