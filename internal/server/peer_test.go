@@ -88,6 +88,7 @@ func TestControlConnectionTakesOnlySmallBatchesWithinTheBudget(t *testing.T) {
 	// Replica 0 is no verifier of the batch, so it finds no fault in its signature.
 	encodeBatch := func(origin protocol.MemberID, instructionSize int) []byte {
 		request := &protocol.Request{InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, instructionSize))}
+		request.Digest = request.ComputeDigest(request.Key)
 		position := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: 1}}
 		for {
 			position.Position.Number++
