@@ -1,6 +1,7 @@
 package search
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,21 @@ var openBugIDs = map[string]string{
 	"rejoin_lossy_31.json":             "R8",
 }
 
+// openBugSeedCount is the number of seeds under which a schedule must meet its bounds before its bug counts as fixed.
+const openBugSeedCount = 12
+
+func checkStoredSchedule(t *testing.T, name string, schedule Schedule) error {
+	measurement := measureSchedule(t, schedule)
+	// The objectives excuse any time while a flood fills the rejoiner's link, so they would show R8 only by chance.
+	if strings.HasPrefix(name, "rejoin_") && measurement.RejoinTime > simulation.ConvergenceTimeout {
+		return fmt.Errorf("the rejoin took %v, expected at most %v", measurement.RejoinTime, simulation.ConvergenceTimeout)
+	}
+	if err := new(Bounds).CheckValues(measurement.Values); err != nil {
+		return fmt.Errorf("%w\nreplay: %s", err, schedule.FormatReplayCommand())
+	}
+	return nil
+}
+
 func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
 	entries, err := os.ReadDir("testdata")
 	require.NoError(t, err)
@@ -27,22 +43,18 @@ func TestStoredSchedulesStayWithinTheBounds(t *testing.T) {
 			require.NoError(t, err)
 			schedule, err := ParseSchedule(string(text))
 			require.NoError(t, err)
-			measurement := measureSchedule(t, schedule)
 			bugID, isOpen := openBugIDs[entry.Name()]
-			checkBounds := func(t testing.TB) {
-				// The objectives excuse any time while a flood fills the rejoiner's link, so they would show R8 only by chance.
-				if strings.HasPrefix(entry.Name(), "rejoin_") && measurement.RejoinTime > simulation.ConvergenceTimeout {
-					t.Errorf("the rejoin took %v, expected at most %v", measurement.RejoinTime, simulation.ConvergenceTimeout)
-				}
-				if err := new(Bounds).CheckValues(measurement.Values); err != nil {
-					t.Errorf("%v\nreplay: %s", err, schedule.FormatReplayCommand())
-				}
+			if !isOpen {
+				require.NoError(t, checkStoredSchedule(t, entry.Name(), schedule))
+				return
 			}
-			if isOpen {
-				knownbug.ExpectFailure(t, bugID, checkBounds)
-			} else {
-				checkBounds(t)
+			// An open bug may need a certain timing, which any change of the protocol shifts.
+			violation := checkStoredSchedule(t, entry.Name(), schedule)
+			for count := 1; violation == nil && count < openBugSeedCount; count++ {
+				schedule.Seed++
+				violation = checkStoredSchedule(t, entry.Name(), schedule)
 			}
+			knownbug.ExpectFailure(t, bugID, func(t testing.TB) { require.NoError(t, violation) })
 		})
 	}
 }

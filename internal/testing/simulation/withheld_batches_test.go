@@ -11,9 +11,10 @@ import (
 
 // The Byzantine voters send the leader neither their own batches nor relayed ones. Links are unlimited, with round
 // trips of 40 ms, and the correct origins admit 2.4 MB/s.
-func TestCorrectLeaderKeepsItsViewUnderLoadBesideVotersThatWithholdBatches(t *testing.T) {
+func measureViewBesideWithheldBatches(t *testing.T, seed uint64) (view protocol.View) {
 	const leader, origin, accomplice = 1, 5, 6
-	runSchedule(t, Config{Size: 7, ClientCount: 7, Byzantine: listScriptedByzantine(origin, accomplice)}, func(s *Simulation) {
+	_, err := Run(Config{Seed: seed, Size: 7, ClientCount: 7, Byzantine: listScriptedByzantine(origin, accomplice)}, func(s *Simulation) {
+		s.EnterFirstView()
 		s.SetRoute(Route{ExtraDelay: 10 * time.Millisecond}, s.ListReplicas()...)
 		var number uint64
 		submitRequest := func(member protocol.MemberID, kilobytes int) {
@@ -33,6 +34,19 @@ func TestCorrectLeaderKeepsItsViewUnderLoadBesideVotersThatWithholdBatches(t *te
 		s.Drop(MatchKinds(protocol.KindBatch).SentBy(origin, accomplice).SentTo(leader))
 		repeatEvery(s, baseTimeout, func() { submitRequest(origin, 1) })
 		s.RunFor(8 * time.Second)
-		knownbug.ExpectFailure(t, "R1204", func(t testing.TB) { require.Equal(t, s.GetView(), 1) })
+		view = s.GetView()
 	})
+	require.NoError(t, err)
+	return view
+}
+
+// About every second seed shows the bug.
+func TestCorrectLeaderKeepsItsViewUnderLoadBesideVotersThatWithholdBatches(t *testing.T) {
+	const seedCount = 16
+	t.Parallel()
+	view := protocol.View(1)
+	for seed := uint64(0); view == 1 && seed < seedCount; seed++ {
+		view = measureViewBesideWithheldBatches(t, seed)
+	}
+	knownbug.ExpectFailure(t, "R1204", func(t testing.TB) { require.Equal(t, view, 1) })
 }
