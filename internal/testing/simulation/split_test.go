@@ -94,6 +94,9 @@ func TestSplitWithARestartedGroupConverges(t *testing.T) {
 
 func TestSplitInThreeViewsConverges(t *testing.T) {
 	runSplitScript(t, func(s *Simulation, groups split) {
+		// The quorum needs each restarted leader, whose redial may outlast the next view's timeout.
+		s.FreezeViewTimers(true)
+		defer s.FreezeViewTimers(false)
 		s.Partition(groups.first)
 		changeLeader(s, slices.Concat(groups.middle, groups.last)...)
 		// The last group is needed for the next quorum, but is cut off before it gets the NEW-VIEW.
