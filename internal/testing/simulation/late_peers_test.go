@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
 const (
@@ -34,24 +35,46 @@ func waitForRequest(s *Simulation, kind protocol.Kind, timeout time.Duration) {
 	s.WaitUntil("the rejoiner sends a "+kind.String(), timeout, func() bool { return s.GetSentBytes(distantRejoiner, kind) > 0 })
 }
 
+// countServingLatePeers returns how many of two peers serve a chunk if they reconnect outage after the first checkpoint, and
+// whether the transfer has moved to a target with more holders.
+func countServingLatePeers(t *testing.T, seed uint64, outage time.Duration) (count int, hasMoved bool) {
+	config := longTransferConfig
+	config.Seed = seed
+	_, err := Run(config, func(s *Simulation) {
+		s.EnterFirstView()
+		latePeers := replicas{4, 5}
+		isolateDistantRejoiner(s, Route{ExtraDelay: distantDelay, PacketLossRate: slowLossRate})
+		saveMegabytes(s, 10)
+		s.StartLoad(Load{Interval: Latency{0, 20 * time.Millisecond}, Window: 4})
+		healExceptPeers(s, latePeers)
+		s.WaitUntil("a peer takes a checkpoint", ConvergenceTimeout, func() bool { return countMarks(s, "transient_checkpoint_taken") > 0 })
+		s.After(outage, s.Heal)
+		waitForSnapshots(s, ConvergenceTimeout, 1)
+		for _, peer := range latePeers {
+			if s.GetSentBytes(peer, protocol.KindChunkResponse) > config.StateChunkSize {
+				count++
+			}
+		}
+		hasMoved = countMarks(s, "transfer_target_has_few_holders") > 0
+	})
+	require.NoError(t, err)
+	return count, hasMoved
+}
+
+// The application tracks no chunk, so the transfer moves only while it has requested under a sixth of the state. Packet loss
+// decides whether a later checkpoint comes that early. Every transfer must end in time.
 func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
-	for name, outage := range map[string]time.Duration{"late": 300 * time.Millisecond, "never": time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			runSchedule(t, longTransferConfig, func(s *Simulation) {
-				latePeers := replicas{4, 5}
-				isolateDistantRejoiner(s, Route{ExtraDelay: distantDelay, PacketLossRate: slowLossRate})
-				saveMegabytes(s, 10)
-				s.StartLoad(Load{Interval: Latency{0, 20 * time.Millisecond}, Window: 4})
-				healExceptPeers(s, latePeers)
-				s.WaitUntil("a peer takes a checkpoint", ConvergenceTimeout, func() bool { return countMarks(s, "transient_checkpoint_taken") > 0 })
-				s.After(outage, s.Heal)
-				waitForSnapshots(s, ConvergenceTimeout, 1)
-				for _, peer := range latePeers {
-					requireEqual(s, "whether a late peer served chunks", s.GetSentBytes(peer, protocol.KindChunkResponse) > longTransferConfig.StateChunkSize, name == "late")
-				}
-			})
-		})
+	const seedCount = 24
+	t.Parallel()
+	count, _ := countServingLatePeers(t, 0, time.Hour)
+	require.Equal(t, count, 0)
+	for seed := range uint64(seedCount) {
+		count, hasMoved := countServingLatePeers(t, seed, 300*time.Millisecond)
+		if hasMoved && count == 2 {
+			return
+		}
 	}
+	t.Errorf("none of %d transfers moved to a target that both late peers served", seedCount)
 }
 
 func TestAbsentPeersDoNotDelayALongTransfer(t *testing.T) {
