@@ -20,9 +20,13 @@ so several are in flight and execute in order. That holds only within one term's
 |---|---|
 | Default, 50,000 lines (under 16 MiB) | All settled. The gateway reads such a body in full before it responds |
 | Default, 150,000 lines | nginx stopped sending after 23,295 lines, once the response had begun. The gateway ended the stream 5 s later, with an error line |
+| `grpc_pass` with `postpone_output 0` | Full duplex, with and without TLS. Without that directive, nginx held the response's header back |
 | `proxy_request_buffering off`, 150,000 lines | Full duplex worked for 26,604 lines, and then stalled until the caller gave up after 9 s |
 
-So an early header does not prove that a proxy is full duplex. The clients also need a timeout on progress, after which they open no stream for a minute.
+`grpc_pass` needs HTTP/2 at the gateway. Offering that to every caller would take Go's and curl's single payments away from the poller, and other routes reset their TCP connection to report a
+truncation. So TLS prefers HTTP/1.1, which nginx's `grpc_pass` does not offer, and only the stream accepts HTTP/2.
+
+An early header does not prove that a proxy is full duplex. The clients also need a timeout on progress, after which they open no stream for a minute.
 
 ## Measurements
 

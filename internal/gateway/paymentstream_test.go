@@ -38,6 +38,9 @@ type rawStream struct {
 
 func (c *caller) openRawStream(parameters string) *rawStream {
 	body, bodyWriter := io.Pipe()
+	// The transport does not return from a failed request while it is reading the body.
+	timer := time.AfterFunc(time.Minute, func() { _ = bodyWriter.Close() })
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.baseURL+api.PaymentStreamPath+parameters, body)
 	require.NoError(c.t, err)
 	request.Header.Set("Authorization", "Bearer "+c.token)

@@ -94,18 +94,6 @@ func (c *rawConnection) requireResponse(expectedStatus int, expectedText string)
 	return response.Header
 }
 
-func runWithAndWithoutTLS(t *testing.T, test func(*testing.T, *scriptedCluster, *caller)) {
-	for _, hasTLS := range []bool{false, true} {
-		t.Run(fmt.Sprintf("TLS=%t", hasTLS), func(t *testing.T) {
-			cluster := newScriptedCluster(t)
-			if hasTLS {
-				writeCertificate(t, cluster.directories[0], -time.Hour, time.Hour)
-			}
-			test(t, cluster, cluster.startGateway(0))
-		})
-	}
-}
-
 func TestPolledConnectionGetsTheOrdinaryResponses(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, cluster *scriptedCluster, gateway *caller) {
 		polled := gateway.openPolledConnection(1)

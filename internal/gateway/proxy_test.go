@@ -19,17 +19,21 @@ const nginxConfiguration = `daemon off; master_process off; pid nginx.pid; event
 http {
 	access_log off;
 	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-	server { listen %s; location / { proxy_pass %s; %s } }
+	server { listen %s; %s }
 }`
 
 // startNginx returns the URL of an nginx in front of upstreamURL, with its default settings and directives.
 func (c *scriptedCluster) startNginx(upstreamURL, directives string) string {
+	return c.startNginxWithLocations(fmt.Sprintf("location / { proxy_pass %s; %s }", upstreamURL, directives))
+}
+
+func (c *scriptedCluster) startNginxWithLocations(locations string) string {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
 		c.t.Skip("nginx is not installed")
 	}
 	address, prefix := c.directories[3].Settings.Listen.Gateway, c.t.TempDir()
-	require.NoError(c.t, os.WriteFile(filepath.Join(prefix, "nginx.conf"), fmt.Appendf(nil, nginxConfiguration, address, upstreamURL, directives), 0o600))
+	require.NoError(c.t, os.WriteFile(filepath.Join(prefix, "nginx.conf"), fmt.Appendf(nil, nginxConfiguration, address, locations), 0o600))
 	nginx := exec.CommandContext(c.t.Context(), program, "-p", prefix, "-c", "nginx.conf", "-e", "stderr")
 	require.NoError(c.t, nginx.Start())
 	// Ending nginx ends a read of an event that it holds back.

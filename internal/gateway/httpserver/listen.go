@@ -72,7 +72,9 @@ func bindListeners(parts *Config) (_ *listeners, err error) {
 	bound.apiConnections = listener.NewQueueing(poller.WrapListener(socket), func() int { return getLimits().GatewayConnections })
 	registerConnectionMetrics(parts.Health.Metrics, bound.apiConnections)
 	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
-		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate})
+		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{
+			MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate, NextProtos: applicationProtocols,
+		})
 	}
 	if parts.AdminAddress != "" {
 		if socket, err = net.Listen("tcp", parts.AdminAddress); err != nil {
@@ -94,14 +96,16 @@ func (l *listeners) closeListeners() error {
 func (s *Server) Run(ctx context.Context) error {
 	s.Logger.Info("gateway listening", "address", s.apiListener.Addr())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveHTTP(ctx, s.newHandler(), idleTimeout, s.Logger, s.apiListener, s.poller) })
+	apiServer := newHTTPServer(ctx, s.newHandler(), idleTimeout, s.Logger)
+	enableHTTP2(apiServer)
+	group.Go(func() error { return serveHTTP(ctx, apiServer, s.apiListener, s.poller) })
 	group.Go(func() error {
 		s.poller.Run(ctx)
 		return nil
 	})
 	if s.adminListener != nil {
 		group.Go(func() error {
-			return serveHTTP(ctx, s.newAdminHandler(), adminHeaderTimeout, s.Logger, s.adminListener)
+			return serveHTTP(ctx, newHTTPServer(ctx, s.newAdminHandler(), adminHeaderTimeout, s.Logger), s.adminListener)
 		})
 	}
 	if s.certificates != nil {
@@ -118,9 +122,9 @@ func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Cont
 	return listener.AddToContext(poller.AddToContext(ctx, accepted))
 }
 
-// serveHTTP serves until ctx ends, which also ends the context of every call.
-func serveHTTP(ctx context.Context, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger, sources ...net.Listener) error {
-	httpServer := &http.Server{
+// newHTTPServer returns a server whose requests end with ctx.
+func newHTTPServer(ctx context.Context, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger) *http.Server {
+	return &http.Server{
 		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnectionToContext,
@@ -131,6 +135,10 @@ func serveHTTP(ctx context.Context, handler http.Handler, headerTimeout time.Dur
 		WriteTimeout:      maxTimeout + transferTimeout,
 		IdleTimeout:       idleTimeout,
 	}
+}
+
+// serveHTTP serves until ctx ends.
+func serveHTTP(ctx context.Context, httpServer *http.Server, sources ...net.Listener) error {
 	failures := make(chan error, len(sources))
 	for _, source := range sources {
 		go func() { failures <- httpServer.Serve(source) }()

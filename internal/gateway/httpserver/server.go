@@ -258,7 +258,7 @@ func (s *Server) serveRoute(current *route, writer *loggedWriter, request *http.
 	writer.ctx, cancel = context.WithTimeout(request.Context(), cmp.Or(timeout, defaultTimeout))
 	defer cancel()
 	ctx, err := s.authorizeCall(writer, request, current)
-	if err = cmp.Or(err, parameterError); err != nil {
+	if err = cmp.Or(err, checkHTTPVersion(request), parameterError); err != nil {
 		return err
 	}
 	// The token of any other request is checked again when the payer accepts it.
