@@ -25,7 +25,7 @@ func (s *Server) newPoller() (*poller.Poller, error) {
 	return poller.New(poller.Config{
 		Path: api.PaymentsPath, HeaderNames: []string{"Authorization", api.FenceHeader, api.BatchSequenceHeader, api.BusinessDayHeader},
 		MaxHeaderSize: maxHeaderSize, MaxBodySize: maxBodySize, IdleTimeout: idleTimeout, WriteTimeout: transferTimeout,
-		GetNextReadTime: s.getNextReadTime,
+		GetNextReadTime: s.getNextReadTime, WaitForProcessor: s.idleGate.Wait,
 		ServeGroup: func(ctx context.Context, requests *poller.Group) {
 			group := &paymentGroup{Group: requests, server: s, route: single, recordCall: recordCall}
 			group.authorizeAndServe(ctx)

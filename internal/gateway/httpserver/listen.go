@@ -112,7 +112,7 @@ func (s *Server) Run(ctx context.Context) error {
 		go s.certificates.followFiles(ctx)
 	}
 	reportOverflows(ctx, s.Health, s.apiConnections)
-	return group.Wait()
+	return errors.Join(group.Wait(), s.idleGate.Close())
 }
 
 // GetAdminAddress returns the bound form of Config.AdminAddress, which must be set.

@@ -80,17 +80,16 @@ func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange
 		return serve(ctx)
 	}
 	x.attempt.NeedsPin = x.attempt.Pin.Sequence == 0
-	body := &budgetedBody{ReadCloser: x.request.Body, ctx: ctx, budget: s.batchBytes}
-	defer body.releaseBudget()
-	x.request.Body = body
-	x.releaseBody = body.releaseBudget
 	uploadStart := time.Now()
-	x.body, err = receiveBody(x.writer, x.request, maxBatchBodySize)
+	body, upload, err := receiveBudgetedBody(ctx, x.writer, x.request, s.batchBytes)
+	defer upload.releaseBudget()
 	if err != nil {
 		return err
 	}
+	x.body = body
+	x.releaseBody = upload.releaseBudget
 	// The upload has timeouts of its own, and may take longer than the caller's wait for the outcomes.
-	ctx, cancel := extendDeadline(ctx, x.request, time.Since(uploadStart)-body.waitDuration)
+	ctx, cancel := extendDeadline(ctx, x.request, time.Since(uploadStart)-upload.waitDuration)
 	defer cancel()
 	return serve(ctx)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/dispatch"
@@ -123,11 +122,10 @@ func getOutcomeStatus(outcome *api.Outcome) int {
 }
 
 func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
-	bodySize := int64(len(x.body))
-	if acquireInTime(ctx, s.decodedBytes, bodySize) != nil {
-		return api.NewOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
+	releaseDecodedBytes, err := s.admitBatch(ctx, int64(len(x.body)))
+	if err != nil {
+		return err
 	}
-	releaseDecodedBytes := sync.OnceFunc(func() { s.decodedBytes.Release(bodySize) })
 	defer releaseDecodedBytes()
 	const smallPaymentSize = 160
 	batch := api.Batch{Payments: make(api.PaymentList, 0, min(len(x.body)/smallPaymentSize, api.MaxBatchPayments))}

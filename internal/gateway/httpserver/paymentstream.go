@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -24,7 +25,7 @@ const (
 	// as at least minLineCharge, which is about the size of its response.
 	streamWindowSize = 6 << 20
 	minLineCharge    = 256
-	// streamUploadBudget bounds the bodies that all streams hold in full. See bufferDeclaredBody.
+	// streamUploadBudget bounds the bodies that all streams hold in full.
 	streamUploadBudget = 4 * maxBatchBodySize
 
 	maxGroupLines   = 2048
@@ -67,13 +68,16 @@ func (s *Server) servePaymentStream(ctx context.Context, writer http.ResponseWri
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d payment streams are open", maxPaymentStreams))
 	}
 	defer s.paymentStreamSlots.Release(1)
-	reader := newLineReader(writer, request, stream.window)
+	reader := s.newLineReader(writer, request, stream.window)
 	if request.ContentLength >= 0 && request.ContentLength <= maxBatchBodySize {
-		body := &budgetedBody{ReadCloser: request.Body, ctx: ctx, budget: s.streamUploadBytes}
-		defer body.releaseBudget()
-		if err := reader.bufferDeclaredBody(body); err != nil {
+		// A body with Content-Length may come from a proxy that stops sending at the first response, or from a library
+		// that reads none before it has sent everything.
+		body, upload, err := receiveBudgetedBody(ctx, writer, request, s.streamUploadBytes)
+		defer upload.releaseBudget()
+		if err != nil {
 			return err
 		}
+		reader.body = bytes.NewReader(body)
 	} else if err := enableFullDuplex(writer, request); err != nil {
 		return err
 	}

@@ -22,6 +22,9 @@ import (
 // resets it, and the caller could lose the last lines.
 const discardTimeout = 500 * time.Millisecond
 
+// linesPerRun lines cost a gateway about 2 ms of CPU time.
+const linesPerRun = 256
+
 // streamLine is a line of a payment stream that is not blank. Its response is failure, unless that is nil, or outcome.
 type streamLine struct {
 	api.StreamedPayment
@@ -89,25 +92,19 @@ type lineReader struct {
 	body         io.Reader
 	defaultFence string
 	window       *semaphore.Weighted
+	// waitForProcessor precedes each run of linesPerRun lines.
+	waitForProcessor func(context.Context) error
 	// err is what has ended readLines. It is io.EOF after a complete body.
 	err error
 }
 
-func newLineReader(writer http.ResponseWriter, request *http.Request, window *semaphore.Weighted) *lineReader {
+func (s *Server) newLineReader(writer http.ResponseWriter, request *http.Request, window *semaphore.Weighted) *lineReader {
 	body := &streamBody{body: request.Body.(*upload).ReadCloser, controller: http.NewResponseController(writer), pauseTimeout: idleTimeout}
 	// A caller that has declared a size has no reason to pause.
 	if request.ContentLength >= 0 {
 		body.pauseTimeout = bodyIdleTimeout
 	}
-	return &lineReader{body: body, defaultFence: request.Header.Get(api.FenceHeader), window: window}
-}
-
-// bufferDeclaredBody reads the whole body before the response begins. A body with Content-Length may come from a
-// proxy that stops sending at the first response, or from a library that reads none before it has sent everything.
-func (r *lineReader) bufferDeclaredBody(body io.Reader) error {
-	content, err := io.ReadAll(body)
-	r.body = bytes.NewReader(content)
-	return err
+	return &lineReader{body: body, defaultFence: request.Header.Get(api.FenceHeader), window: window, waitForProcessor: s.idleGate.Wait}
 }
 
 // limitDiscarding makes readLines return within discardTimeout, once its context has ended.
@@ -123,6 +120,9 @@ func (r *lineReader) readLines(ctx context.Context, lines chan<- *streamLine) {
 	// The buffer holds the longest line with its line feed.
 	input := bufio.NewReaderSize(r.body, maxBodySize+1)
 	for number := uint64(1); r.err == nil; number++ {
+		if number%linesPerRun == 0 {
+			_ = r.waitForProcessor(ctx) // sendLine checks ctx.
+		}
 		line, readError := readLine(input, r.defaultFence)
 		var sendError error
 		if line != nil {

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"reflect"
@@ -35,7 +36,7 @@ func FuzzStreamLines(f *testing.F) {
 			expectedError = io.ErrUnexpectedEOF
 		}
 		input := io.MultiReader(iotest.HalfReader(bytes.NewReader(body)), iotest.ErrReader(expectedError))
-		reader := &lineReader{body: iotest.DataErrReader(input), window: semaphore.NewWeighted(1 << 40)}
+		reader := &lineReader{body: iotest.DataErrReader(input), window: semaphore.NewWeighted(1 << 40), waitForProcessor: context.Context.Err}
 		lines := make(chan *streamLine, len(texts)+1)
 		reader.readLines(t.Context(), lines)
 		require.Equal(t, errors.Is(reader.err, expectedError), true)

@@ -31,6 +31,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/idlegate"
 	"mirova.example/viewsync/internal/support/workerpool"
 	"mirova.example/viewsync/payment"
 )
@@ -104,6 +105,8 @@ type Server struct {
 	ReadLimit, ReceiptLimit *rate.Limiter
 
 	*listeners
+	// idleGate precedes the decoding of payments, so that a backlog delays neither the replica nor accepted payments.
+	idleGate       *idlegate.Gate
 	poller         *poller.Poller
 	metrics        *callMetrics
 	receiptCalls   *semaphore.Weighted
@@ -144,9 +147,13 @@ func Listen(config Config) (*Server, error) {
 		paymentStreamSlots: semaphore.NewWeighted(maxPaymentStreams),
 		streamUploadBytes:  semaphore.NewWeighted(streamUploadBudget),
 	}
-	server.poller, err = server.newPoller()
+	server.idleGate, err = idlegate.New()
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners())
+	}
+	server.poller, err = server.newPoller()
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners(), server.idleGate.Close())
 	}
 	registerPollerMetrics(config.Health.Metrics, server.poller)
 	return server, nil

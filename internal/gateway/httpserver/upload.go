@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"mirova.example/viewsync/internal/payments/api"
 )
 
@@ -77,38 +75,4 @@ func discardRefusedBody(request *http.Request, err error) {
 func extendDeadline(ctx context.Context, request *http.Request, extension time.Duration) (context.Context, context.CancelFunc) {
 	deadline, _ := ctx.Deadline()
 	return context.WithDeadline(context.WithValue(request.Context(), callerKey{}, ctx.Value(callerKey{})), deadline.Add(extension))
-}
-
-// budgetedBody charges bytes to a shared budget as they arrive, so a stalled upload holds only what it has sent.
-type budgetedBody struct {
-	io.ReadCloser
-	ctx      context.Context
-	budget   *semaphore.Weighted
-	heldSize int64
-	// waitDuration is the time spent waiting for budget.
-	waitDuration time.Duration
-}
-
-func (b *budgetedBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	if !b.budget.TryAcquire(int64(count)) {
-		ctx, timeout := b.ctx, maxTimeout
-		if b.heldSize > 0 {
-			timeout = partialUploadTimeout
-		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		waitStart := time.Now()
-		if b.budget.Acquire(ctx, int64(count)) != nil {
-			return 0, api.NewOverloadedError(errors.New("too many bytes of such requests are in progress"))
-		}
-		b.waitDuration += time.Since(waitStart)
-	}
-	b.heldSize += int64(count)
-	return count, err
-}
-
-func (b *budgetedBody) releaseBudget() {
-	b.budget.Release(b.heldSize)
-	b.heldSize = 0
 }

@@ -8,7 +8,6 @@ import (
 	"context"
 	"maps"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +36,8 @@ type Config struct {
 	IdleTimeout, WriteTimeout  time.Duration
 	// GetNextReadTime returns the time before which delivering a request would not make its response earlier.
 	GetNextReadTime func() time.Time
+	// WaitForProcessor separates the ticks of a poller that has a backlog. It fails only after ctx has ended.
+	WaitForProcessor func(ctx context.Context) error
 	// ServeGroup runs on a goroutine of its own. It must call Respond or Release once for each request, soon after ctx ends.
 	ServeGroup func(ctx context.Context, group *Group)
 }
@@ -83,7 +84,7 @@ func (p *Poller) Run(ctx context.Context) {
 			tasks.Go(func() { p.config.ServeGroup(ctx, group) })
 		}
 		clear(reader.groups)
-		p.waitForTick(readyCount, tickTime.Sub(previousTickTime))
+		p.waitForTick(ctx, readyCount, tickTime.Sub(previousTickTime))
 		previousTickTime = tickTime
 	}
 	tasks.Wait()
@@ -105,11 +106,11 @@ func (p *Poller) readConnections(reader *requestReader, now time.Time) (readyCou
 }
 
 // waitForTick follows a tick that has found readyCount connections, elapsed after the previous one.
-func (p *Poller) waitForTick(readyCount int, elapsed time.Duration) {
+func (p *Poller) waitForTick(ctx context.Context, readyCount int, elapsed time.Duration) {
 	delay := min(time.Until(p.config.GetNextReadTime()), maxInterval)
 	switch readyCount {
 	case maxReadyCount:
-		runtime.Gosched()
+		_ = p.config.WaitForProcessor(ctx) // Run checks ctx.
 	case 0:
 		p.ready.waitForInput()
 	default:

@@ -1,0 +1,141 @@
+package httpserver
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"mirova.example/viewsync/internal/payments/api"
+)
+
+const (
+	// maxUnbudgetedSize is that of a batch with about one payment, which waits behind no backlog. Like single
+	// payments, such batches are bounded by the connection limit.
+	maxUnbudgetedSize = 1 << 10
+	// An upload keeps its reservation for reservationGrace, and further while it has minUploadBytesPerSecond.
+	reservationGrace        = 250 * time.Millisecond
+	minUploadBytesPerSecond = 4 << 20
+	// undeclaredReservation is the reservation of a chunked body.
+	undeclaredReservation = 256 << 10
+)
+
+// budgetedUpload is a request body that is charged to a shared budget. It reserves its size before it is read, so that a
+// backlog waits in the sockets and not as thousands of partial uploads. A slow upload holds only what it has sent.
+type budgetedUpload struct {
+	ctx    context.Context
+	body   io.Reader
+	budget *semaphore.Weighted
+	// waitDuration is the time spent waiting for budget.
+	waitDuration time.Duration
+
+	mutex sync.Mutex
+	// heldSize exceeds readSize by the rest of the reservation.
+	heldSize, readSize int64
+	startTime          time.Time
+	// timer calls checkProgress. It is nil unless the upload has a reservation.
+	timer *time.Timer
+}
+
+// receiveBudgetedBody returns the body of request, of at most maxBatchBodySize. The caller must call releaseBudget of the
+// upload, also after an error.
+func receiveBudgetedBody(ctx context.Context, writer http.ResponseWriter, request *http.Request, budget *semaphore.Weighted) ([]byte, *budgetedUpload, error) {
+	upload := &budgetedUpload{ctx: ctx, body: request.Body, budget: budget}
+	size := request.ContentLength
+	if size < 0 {
+		size = undeclaredReservation
+	}
+	// A copy has the charged body, so that discardRefusedBody charges nothing.
+	charged := *request
+	if size > maxUnbudgetedSize && size <= maxBatchBodySize {
+		if err := upload.reserveBudget(size); err != nil {
+			return nil, upload, err
+		}
+		defer upload.endReservation()
+		charged.Body = io.NopCloser(upload)
+	}
+	body, err := receiveBody(writer, &charged, maxBatchBodySize)
+	return body, upload, err
+}
+
+func newUploadBudgetError() error {
+	return api.NewOverloadedError(errors.New("too many bytes of such requests are in progress"))
+}
+
+func (u *budgetedUpload) reserveBudget(size int64) error {
+	waitStart := time.Now()
+	if acquireInTime(u.ctx, u.budget, size) != nil {
+		return newUploadBudgetError()
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.heldSize = size
+	u.startTime = time.Now()
+	u.waitDuration = u.startTime.Sub(waitStart)
+	u.timer = time.AfterFunc(reservationGrace, u.checkProgress)
+	return nil
+}
+
+// checkProgress ends the reservation of a slow upload.
+func (u *budgetedUpload) checkProgress() {
+	u.mutex.Lock()
+	allowance := reservationGrace + time.Duration(u.readSize)*time.Second/minUploadBytesPerSecond
+	remaining := allowance - time.Since(u.startTime)
+	if remaining > 0 && u.timer != nil {
+		u.timer.Reset(remaining)
+	}
+	u.mutex.Unlock()
+	if remaining <= 0 {
+		u.endReservation()
+	}
+}
+
+func (u *budgetedUpload) endReservation() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.timer == nil {
+		return
+	}
+	u.timer.Stop()
+	u.timer = nil
+	u.budget.Release(u.heldSize - u.readSize)
+	u.heldSize = u.readSize
+}
+
+func (u *budgetedUpload) Read(buffer []byte) (int, error) {
+	count, err := u.body.Read(buffer)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if excess := u.readSize + int64(count) - u.heldSize; excess > 0 {
+		if u.acquireExcess(excess) != nil {
+			return 0, newUploadBudgetError()
+		}
+		u.heldSize += excess
+	}
+	u.readSize += int64(count)
+	return count, err
+}
+
+func (u *budgetedUpload) acquireExcess(size int64) error {
+	if u.budget.TryAcquire(size) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(u.ctx, partialUploadTimeout)
+	defer cancel()
+	waitStart := time.Now()
+	err := u.budget.Acquire(ctx, size)
+	u.waitDuration += time.Since(waitStart)
+	return err
+}
+
+// releaseBudget may be repeated.
+func (u *budgetedUpload) releaseBudget() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.budget.Release(u.heldSize)
+	u.heldSize = 0
+}
