@@ -118,9 +118,12 @@ func TestBatchBeyondTheDecodedBudgetIsRefused(t *testing.T) {
 	gateway.beginUpload("/v1/payment-batches?timeout_ms=60000", gateway.token,
 		fmt.Sprintf("Content-Length: %d\r\n\r\n%s%s", decodedBudget, encoded, strings.Repeat(" ", decodedBudget-len(encoded))))
 	cluster.waitForRequests(1)
-	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=200", api.Batch{Payments: newPayments("refused", 5)},
+	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=200", api.Batch{Payments: newPayments("refused", 20)},
 		http.StatusServiceUnavailable, api.CodeOverloaded, "not accepted")
+	// A batch of one payment waits behind no other.
+	gateway.requireError(http.MethodPost, "/v1/payment-batches?timeout_ms=200", api.Batch{Payments: newPayments("small", 1)},
+		http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "retry")
 	cluster.setScript(nil)
 	gateway.submitBatch(newPayments("later", 2)...)
-	cluster.requireTotalPaid(3)
+	cluster.requireTotalPaid(4)
 }

@@ -84,7 +84,7 @@ func writeBody(writer http.ResponseWriter, status int, body any) {
 }
 
 // writeContent states the size of content, so that a proxy which speaks HTTP/1.0 detects a truncation. It ignores
-// write errors, which mean that the caller has gone.
+// write errors, which mean that the caller has gone. It may keep content.
 func writeContent(writer http.ResponseWriter, status int, contentType string, content []byte) {
 	if isReadAnswer(writer, status) {
 		if err := recheckToken(writer); err != nil {
@@ -95,6 +95,10 @@ func writeContent(writer http.ResponseWriter, status int, contentType string, co
 	setContentType(writer, contentType)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 	writer.WriteHeader(status)
+	if buffer, isBuffer := writer.(*responseBuffer); isBuffer {
+		buffer.response.Body = content
+		return
+	}
 	_, _ = writer.Write(content)
 }
 

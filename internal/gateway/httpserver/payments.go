@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -127,8 +128,9 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 		return err
 	}
 	defer releaseDecodedBytes()
-	const smallPaymentSize = 160
-	batch := api.Batch{Payments: make(api.PaymentList, 0, min(len(x.body)/smallPaymentSize, api.MaxBatchPayments))}
+	const smallestPaymentSize = 48
+	estimatedCount := min(bytes.Count(x.body, []byte("{")), len(x.body)/smallestPaymentSize, api.MaxBatchPayments)
+	batch := api.Batch{Payments: make(api.PaymentList, 0, estimatedCount)}
 	if err := decodeBody(x.body, &batch); err != nil {
 		return err
 	}
