@@ -26,12 +26,8 @@ func hasReservation(outcomes []dispatch.Outcome) bool {
 	return slices.ContainsFunc(outcomes, func(outcome dispatch.Outcome) bool { return outcome.Record.IsReserved() })
 }
 
-// receiveJSON decodes the body of a request that changes the ledger without the paying session.
-func (s *Server) receiveJSON(ctx context.Context, writer http.ResponseWriter, request *http.Request, maxSize int64, target any) error {
-	body, err := receiveBody(writer, request, maxSize)
-	if err != nil {
-		return err
-	}
+// decodeChange decodes the body of a request that changes the ledger without the paying session.
+func (s *Server) decodeChange(ctx context.Context, writer http.ResponseWriter, body []byte, target any) error {
 	return cmp.Or(decodeBody(body, target), s.confirmToken(ctx, writer))
 }
 
@@ -55,8 +51,12 @@ func (s *Server) getPosition(ctx context.Context, writer http.ResponseWriter, _ 
 }
 
 func (s *Server) setAcceptance(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	encoded, err := receiveBody(writer, request, maxBodySize)
+	if err != nil {
+		return err
+	}
 	var body api.Acceptance
-	if err := s.receiveJSON(ctx, writer, request, maxBodySize, &body); err != nil {
+	if err := s.decodeChange(ctx, writer, encoded, &body); err != nil {
 		return err
 	}
 	mode, err := payment.ParseAcceptanceMode(body.Mode)
@@ -80,11 +80,14 @@ func (s *Server) submitDecisions(ctx context.Context, writer http.ResponseWriter
 
 // executeDecisions holds the body's share of decisionsBudget until it returns, but not while the caller reads the response.
 func (s *Server) executeDecisions(ctx context.Context, writer http.ResponseWriter, request *http.Request) ([]api.Outcome, error) {
-	upload := &budgetedBody{ReadCloser: request.Body, ctx: ctx, budget: s.decisionBytes}
+	upload := &budgetedUpload{ctx: ctx, budget: s.decisionBytes}
 	defer upload.releaseBudget()
-	request.Body = upload
+	encoded, err := upload.receiveBody(writer, request, maxDecisionsBodySize)
+	if err != nil {
+		return nil, err
+	}
 	var body api.Decisions
-	if err := s.receiveJSON(ctx, writer, request, maxDecisionsBodySize, &body); err != nil {
+	if err := s.decodeChange(ctx, writer, encoded, &body); err != nil {
 		return nil, err
 	}
 	decisions, err := parseDecisions(body.Decisions)

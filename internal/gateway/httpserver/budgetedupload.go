@@ -28,8 +28,8 @@ const (
 // backlog waits in the sockets and not as thousands of partial uploads. A slow upload holds only what it has sent.
 type budgetedUpload struct {
 	ctx    context.Context
-	body   io.Reader
 	budget *semaphore.Weighted
+	body   io.Reader
 	// waitDuration is the time spent waiting for budget.
 	waitDuration time.Duration
 
@@ -41,25 +41,24 @@ type budgetedUpload struct {
 	timer *time.Timer
 }
 
-// receiveBudgetedBody returns the body of request, of at most maxBatchBodySize. The caller must call releaseBudget of the
-// upload, also after an error.
-func receiveBudgetedBody(ctx context.Context, writer http.ResponseWriter, request *http.Request, budget *semaphore.Weighted) ([]byte, *budgetedUpload, error) {
-	upload := &budgetedUpload{ctx: ctx, body: request.Body, budget: budget}
+// receiveBody returns the body of request. The caller must call releaseBudget, also after an error.
+func (u *budgetedUpload) receiveBody(writer http.ResponseWriter, request *http.Request, maxSize int64) ([]byte, error) {
 	size := request.ContentLength
 	if size < 0 {
 		size = undeclaredReservation
 	}
-	// A copy has the charged body, so that discardRefusedBody charges nothing.
-	charged := *request
-	if size > maxUnbudgetedSize && size <= maxBatchBodySize {
-		if err := upload.reserveBudget(size); err != nil {
-			return nil, upload, err
-		}
-		defer upload.endReservation()
-		charged.Body = io.NopCloser(upload)
+	if size <= maxUnbudgetedSize || size > maxSize {
+		return receiveBody(writer, request, maxSize)
 	}
-	body, err := receiveBody(writer, &charged, maxBatchBodySize)
-	return body, upload, err
+	if err := u.reserveBudget(size); err != nil {
+		return nil, err
+	}
+	defer u.endReservation()
+	u.body = request.Body
+	// Only a copy has the charged body, so that discardRefusedBody charges nothing.
+	charged := *request
+	charged.Body = io.NopCloser(u)
+	return receiveBody(writer, &charged, maxSize)
 }
 
 func newUploadBudgetError() error {

@@ -44,7 +44,8 @@ func runUpload(t *testing.T, budget *semaphore.Weighted, pause, serviceTime time
 	defer cancel()
 	request := httptest.NewRequest(http.MethodPost, api.BatchesPath, &pacedBody{remainingSize: testUploadSize, pause: pause})
 	request.ContentLength = testUploadSize
-	_, upload, err := receiveBudgetedBody(ctx, httptest.NewRecorder(), request, budget)
+	upload := &budgetedUpload{ctx: ctx, budget: budget}
+	_, err := upload.receiveBody(httptest.NewRecorder(), request, maxBatchBodySize)
 	if err == nil {
 		time.Sleep(serviceTime)
 	}

@@ -81,13 +81,13 @@ func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange
 	}
 	x.attempt.NeedsPin = x.attempt.Pin.Sequence == 0
 	uploadStart := time.Now()
-	body, upload, err := receiveBudgetedBody(ctx, x.writer, x.request, s.batchBytes)
+	upload := &budgetedUpload{ctx: ctx, budget: s.batchBytes}
 	defer upload.releaseBudget()
+	x.releaseBody = upload.releaseBudget
+	x.body, err = upload.receiveBody(x.writer, x.request, maxBatchBodySize)
 	if err != nil {
 		return err
 	}
-	x.body = body
-	x.releaseBody = upload.releaseBudget
 	// The upload has timeouts of its own, and may take longer than the caller's wait for the outcomes.
 	ctx, cancel := extendDeadline(ctx, x.request, time.Since(uploadStart)-upload.waitDuration)
 	defer cancel()

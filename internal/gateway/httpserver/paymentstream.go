@@ -72,8 +72,9 @@ func (s *Server) servePaymentStream(ctx context.Context, writer http.ResponseWri
 	if request.ContentLength >= 0 && request.ContentLength <= maxBatchBodySize {
 		// A body with Content-Length may come from a proxy that stops sending at the first response, or from a library
 		// that reads none before it has sent everything.
-		body, upload, err := receiveBudgetedBody(ctx, writer, request, s.streamUploadBytes)
+		upload := &budgetedUpload{ctx: ctx, budget: s.streamUploadBytes}
 		defer upload.releaseBudget()
+		body, err := upload.receiveBody(writer, request, maxBatchBodySize)
 		if err != nil {
 			return err
 		}
