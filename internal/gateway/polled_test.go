@@ -12,8 +12,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -197,4 +200,54 @@ func TestStoppingGatewayRespondsToPolledRequests(t *testing.T) {
 	require.Equal(t, polled.requireResponse(http.StatusGatewayTimeout, api.CodeOutcomeUnknown).Get("Retry-After"), "1")
 	_, err := polled.responses.ReadByte()
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestStandbyForwardsAGroupAsOneBatch(t *testing.T) {
+	const connectionCount = 20
+	cluster := newScriptedCluster(t)
+	var batchCount atomic.Int64
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.directories[0].Settings.Listen.Gateway})
+	relay := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == api.BatchesPath {
+			batchCount.Add(1)
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	defer relay.Close()
+	defer relay.CloseClientConnections()
+	cluster.directories[0].Settings.Gateway.AdvertiseAddress = relay.Listener.Addr().String()
+	payer := cluster.startPayer()
+	standby := cluster.startStandby(1)
+	standby.waitUntilReady()
+	payer.requireError(http.MethodGet, "/v1/payments/late", nil, http.StatusNotFound, api.CodeNotFound, "")
+	var connections []*rawConnection
+	for index := range connectionCount {
+		connections = append(connections, standby.openPolledConnection(index+1))
+	}
+	paidCount := int64(1)
+	for _, unusual := range []struct {
+		id, amount, text string
+		status           int
+	}{
+		{"first", "1", `"repeated":true`, http.StatusOK},
+		{"first", "2", "duplicate_id", http.StatusConflict},
+		{"invalid", "x", `"amount is invalid`, http.StatusBadRequest},
+		{"late", "1", "to payments?fence=", http.StatusTemporaryRedirect},
+	} {
+		// Timing decides which requests share a tick.
+		for initialCount := batchCount.Load(); batchCount.Load() < initialCount+3; {
+			require.Equal(t, paidCount < 1000*connectionCount, true)
+			ordinary := connections[1:]
+			for index, polled := range ordinary {
+				polled.sendText(standby.formatPayment("", fmt.Sprint(paidCount, "-", index), "1"))
+			}
+			connections[0].sendText(standby.formatPayment("", unusual.id, unusual.amount))
+			for index, polled := range ordinary {
+				polled.requireResponse(http.StatusOK, fmt.Sprintf(`"id":"%d-%d","status":"settled"`, paidCount, index))
+			}
+			connections[0].requireResponse(unusual.status, unusual.text)
+			paidCount += int64(len(ordinary))
+		}
+	}
+	cluster.requireTotalPaid(100 * paidCount)
 }

@@ -27,7 +27,7 @@ func (s *Server) newPoller() (*poller.Poller, error) {
 		MaxHeaderSize: maxHeaderSize, MaxBodySize: maxBodySize, IdleTimeout: idleTimeout, WriteTimeout: transferTimeout,
 		GetNextReadTime: s.getNextReadTime, WaitForProcessor: s.idleGate.Wait,
 		ServeGroup: func(ctx context.Context, requests *poller.Group) {
-			group := &paymentGroup{Group: requests, server: s, route: single, recordCall: recordCall}
+			group := &paymentGroup{Group: requests, server: s, route: single, recordCall: recordCall, headers: map[int]*poller.ResponseHeader{}}
 			group.authorizeAndServe(ctx)
 		},
 	})
@@ -51,6 +51,10 @@ type paymentGroup struct {
 	common exchange
 	// individuals counts the goroutines of serveAlone.
 	individuals sync.WaitGroup
+	// sendOutcome reuses the remaining fields. The key of headers is the status.
+	headers map[int]*poller.ResponseHeader
+	encoder api.OutcomeEncoder
+	body    []byte
 }
 
 // authorizeAndServe releases the requests if their token, parameters or headers are refused, so that net/http reports why.
@@ -75,7 +79,18 @@ func (g *paymentGroup) servePayments(ctx context.Context, _ http.ResponseWriter,
 	}
 	g.common = exchange{request: request, caller: getCaller(ctx), attempt: attempt}
 	g.common.attempt.CheckCaller = g.common.caller.CheckToken
-	term := g.server.Elector.GetRoute().Term
+	route := g.server.Elector.GetRoute()
+	if route.Peer != nil {
+		g.forwardPayments(ctx, route)
+	} else {
+		g.executePayments(ctx, route.Term)
+	}
+	g.individuals.Wait()
+	return nil
+}
+
+// executePayments submits the plain payments together, unless term is nil.
+func (g *paymentGroup) executePayments(ctx context.Context, term *dispatch.Term) {
 	rows := make([]dispatch.Row, 0, len(g.Requests))
 	members := make([]groupMember, 0, len(g.Requests))
 	decoded := &transfers{payments: make([]api.Payment, 1), rows: make([]dispatch.Row, 1)}
@@ -91,8 +106,6 @@ func (g *paymentGroup) servePayments(ctx context.Context, _ http.ResponseWriter,
 	if len(rows) > 0 {
 		g.submitRows(ctx, term, rows, members)
 	}
-	g.individuals.Wait()
-	return nil
 }
 
 // groupMember is a request whose payment is submitted with the others.
@@ -112,9 +125,6 @@ func (g *paymentGroup) parsePlainPayment(body []byte, decoded *transfers) bool {
 }
 
 func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows []dispatch.Row, members []groupMember) {
-	headers := map[int]*poller.ResponseHeader{}
-	var encoder api.OutcomeEncoder
-	var body []byte
 	// reserved is nil unless a payment is reserved. It then has an element for each row.
 	var reserved []dispatch.Outcome
 	report := func(index int, result *dispatch.Outcome, err error) {
@@ -132,19 +142,24 @@ func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows
 		}
 		outcome := newOutcome(members[index].paymentID, result)
 		g.server.metrics.countOutcome(&outcome)
-		status := getOutcomeStatus(&outcome)
-		if headers[status] == nil {
-			buffer := newResponseBuffer()
-			writeContent(buffer, status, "application/json", nil)
-			headers[status] = convertHeader(buffer)
-		}
-		body = append(encoder.AppendOutcome(body[:0], &outcome), '\n')
-		g.sendResponse(request, status, headers[status], body)
+		g.sendOutcome(request, &outcome)
 	}
 	term.SubmitEach(ctx, rows, &g.common.attempt, report)
 	if reserved != nil {
 		g.server.Acceptance.WaitForEach(ctx, term, reserved, report)
 	}
+}
+
+// sendOutcome may only be called on the goroutine of the group.
+func (g *paymentGroup) sendOutcome(request *poller.Request, outcome *api.Outcome) {
+	status := getOutcomeStatus(outcome)
+	if g.headers[status] == nil {
+		buffer := newResponseBuffer()
+		writeContent(buffer, status, "application/json", nil)
+		g.headers[status] = convertHeader(buffer)
+	}
+	g.body = append(g.encoder.AppendOutcome(g.body[:0], outcome), '\n')
+	g.sendResponse(request, status, g.headers[status], g.body)
 }
 
 func (g *paymentGroup) handleError(ctx context.Context, request *poller.Request, err error) {

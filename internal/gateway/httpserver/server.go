@@ -220,8 +220,7 @@ func (s *Server) newHandler() http.Handler {
 				writeError(logged, err)
 			}
 			recordCall(logged.status, time.Since(logged.start))
-			// A standby gains nothing from groups, because it forwards each request.
-			s.poller.Adopt(writer, request, logged.caller != nil && isUploaded(request) && s.Elector.GetRoute().Term != nil)
+			s.poller.Adopt(writer, request, logged.caller != nil && isUploaded(request))
 		})
 	}
 	standbyHandler := s.newStandbyHandler()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -45,6 +46,11 @@ func EncodeBatch(payments []Payment) (EncodedBatch, error) {
 		batch.header.Set(BatchSequenceHeader, "0")
 	}
 	return batch, nil
+}
+
+// JoinBatch returns the JSON of a Batch whose payments are already encoded.
+func JoinBatch(encodedPayments [][]byte) []byte {
+	return slices.Concat([]byte(batchPrefix), bytes.Join(encodedPayments, []byte(",")), []byte("]}"))
 }
 
 // GetLines returns the payments, of which there must be one, as lines of a payment stream.
