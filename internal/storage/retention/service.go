@@ -35,6 +35,8 @@ const (
 	probeInterval = 10 * time.Second
 	// firstReadDelay keeps background reads of verified files away from the rejoin that follows a start.
 	firstReadDelay = time.Second
+	// maxRejoinDelay is how long archiving waits for a replica to catch up. Compression would take half of a slow machine.
+	maxRejoinDelay = 10 * time.Second
 
 	// backfillTimeout is the time without progress after which a gap counts as pruned, provided that
 	// it is declared offline and later history has been archived or pruned.
@@ -67,8 +69,10 @@ type service struct {
 	invalidFile, overLimit *health.Condition
 
 	startedAt time.Time
-	tasks     []*task
-	search    search
+	// caughtUpAt is startedAt, or when HasCaughtUp last held.
+	caughtUpAt time.Time
+	tasks      []*task
+	search     search
 	// firstSearch is closed once continueSearch has run without a failed listing.
 	firstSearch chan struct{}
 	// transientFileError is that of a file which the last search could not read, and which may be intact.
@@ -129,7 +133,7 @@ func newService(config ServiceConfig) *service {
 	now := time.Now()
 	s := &service{
 		ServiceConfig: config, manager: manager{config.Log, config.Archive, config.OfflineThrough, serviceLockTimeout},
-		startedAt: now, search: search{endedAt: now.Add(-minSearchPause)}, firstSearch: make(chan struct{}),
+		startedAt: now, caughtUpAt: now, search: search{endedAt: now.Add(-minSearchPause)}, firstSearch: make(chan struct{}),
 		failing:     failureReporter{condition: config.Health.Register("archive_failing", health.Warning, failureDelay)},
 		invalidFile: config.Health.Register("archive_file_invalid", health.Warning, 0),
 		overLimit:   config.Health.Register("log_over_limit", health.Warning, time.Minute),
@@ -183,6 +187,9 @@ func (s *service) enforceLimit(ctx context.Context) (hasArchived bool, err error
 		return false, err
 	}
 	s.reportExcess(remaining)
+	if s.isWaitingForRejoin() {
+		return false, nil
+	}
 	for first, last := range s.log.ListStoredRanges().Subtract(s.archive.ListRanges()).All() {
 		name, isDue, err := s.planFile(first, last, remaining.ranges.Max())
 		if err != nil {
@@ -197,6 +204,15 @@ func (s *service) enforceLimit(ctx context.Context) (hasArchived bool, err error
 		}
 	}
 	return false, nil
+}
+
+// isWaitingForRejoin reports whether archiving should leave the CPU time and the disk to a rejoin.
+func (s *service) isWaitingForRejoin() bool {
+	if s.HasCaughtUp() {
+		s.caughtUpAt = time.Now()
+		return false
+	}
+	return !s.IsLogFull.Load() && time.Since(s.caughtUpAt) < maxRejoinDelay
 }
 
 // planFile returns the next file of the unarchived blocks first to last. A file that the size limit does not

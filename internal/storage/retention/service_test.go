@@ -39,10 +39,11 @@ func newLongChain(t *testing.T) *chaintest.Chain {
 
 type runningService struct {
 	*chaintest.Replica
-	history   archive.History
-	health    *health.Registry
-	isLogFull atomic.Bool
-	stop      func()
+	history     archive.History
+	health      *health.Registry
+	isLogFull   atomic.Bool
+	isRejoining atomic.Bool
+	stop        func()
 }
 
 func startService(t *testing.T, replica *chaintest.Replica, keepBytes int64) *runningService {
@@ -50,7 +51,7 @@ func startService(t *testing.T, replica *chaintest.Replica, keepBytes int64) *ru
 	s := &runningService{Replica: replica, history: replica.OpenHistory(t), health: health.NewRegistry(logger)}
 	config := retention.ServiceConfig{
 		Log: replica.Log, Archive: s.history.Archive, Genesis: replica.Genesis, Self: replica.Self, KeepBytes: keepBytes, OfflineThrough: replica.OfflineThrough,
-		IsLogFull: &s.isLogFull, HasCaughtUp: func() bool { return true }, Health: s.health, Logger: logger,
+		IsLogFull: &s.isLogFull, HasCaughtUp: func() bool { return !s.isRejoining.Load() }, Health: s.health, Logger: logger,
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
@@ -270,4 +271,31 @@ func TestRunningReplicaVerifiesRestoredFiles(t *testing.T) {
 		service.requireProblems(t)
 		requireHistory(t, chain, service.history, 1, files[0].Last)
 	})
+}
+
+func TestArchivingWaitsForARejoinForALimitedTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		blockCount      int
+		hasCaughtUp     bool
+		wait            time.Duration
+		expectedArchive bool
+	}{
+		"rejoining":      {blockCount: 25, wait: 5 * time.Second},
+		"caught up":      {blockCount: 25, hasCaughtUp: true, wait: 5 * time.Second, expectedArchive: true},
+		"long rejoin":    {blockCount: 25, wait: 11 * time.Second, expectedArchive: true},
+		"log over limit": {blockCount: 100, wait: 5 * time.Second, expectedArchive: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				chain := newLongChain(t)
+				service := startService(t, chain.StartReplica(t, nil), testKeepBytes)
+				service.isRejoining.Store(!test.hasCaughtUp)
+				for step := range slices.Chunk(chain.Steps[:test.blockCount], 1) {
+					service.Commit(t, step)
+				}
+				advanceTime(test.wait)
+				require.Equal(t, len(service.history.Archive.ListRanges()) > 0, test.expectedArchive)
+			})
+		})
+	}
 }
