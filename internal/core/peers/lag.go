@@ -1,24 +1,27 @@
 package peers
 
 import (
+	"math"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
-// The load share is the part of its unlimited rate that an origin admits under heavy load. It falls linearly with the
+// The load share is the part of its unlimited rate that an origin admits under heavy load. It falls with the
 // longest lag of a voter, so the cluster settles at the rate of its slowest voter. A lag is only a claim, so the share
-// stays at MinSustainedShare or above, unless a returning voter pays for the rest from its reserve.
+// stays at MinSustainedShare or above, unless the voter pays for the rest from its reserve.
 const (
 	// MinSustainedShare is what remains of the peak while a voter claims a long lag.
 	MinSustainedShare = 0.65
-	// The share is 1 up to a lag of freeLagTimeouts, and 0 from maxLagTimeouts, in base timeouts.
-	freeLagTimeouts = 0.5
-	maxLagTimeouts  = 2
+	// The share is 1 up to a lag of freeLagTimeouts, halves with each halfShareTimeouts more, and is 0 from maxLagTimeouts,
+	// all in base timeouts. A steeper slope oscillates, because a share takes effect only after the queued requests.
+	freeLagTimeouts   = 0.3
+	halfShareTimeouts = 0.9
+	maxLagTimeouts    = 3
 	// minAbsence is the silence from which a voter is absent, and has no lag.
 	minAbsence = 1500 * time.Millisecond
-	// maxRejoinTime is how long a voter may use its reserve after an absence.
+	// maxRejoinTime is how long a voter may use its whole reserve after an absence.
 	maxRejoinTime = 15 * time.Second
 )
 
@@ -41,11 +44,11 @@ type certifiedSample struct {
 // so the distance to the voter does not count.
 type lagMeter struct {
 	// unexecuted holds the reported certificates above the last executed block, oldest first. All but the
-	// first are younger than the maximum lag.
+	// first are younger than maxLagTimeouts.
 	unexecuted []certifiedSample
 	// reportedAt is the time of the last report.
 	reportedAt time.Duration
-	// reserveUntil ends the period in which the voter may use reserve.
+	// reserveUntil ends the period in which the voter may use all of reserve.
 	reserveUntil time.Duration
 	reserve      tokenbucket.Bucket
 }
@@ -117,14 +120,24 @@ func (t *Table) updateLag(voter protocol.MemberID, isLoadHeavy bool) (isPresent 
 // chargeLag returns the share that the lag of meter calls for, and takes what is below MinSustainedShare from its reserve.
 func (t *Table) chargeLag(meter *lagMeter) float64 {
 	lagTimeouts := float64(meter.getLag()) / float64(t.committee.BaseTimeout)
-	share := min(max((maxLagTimeouts-lagTimeouts)/(maxLagTimeouts-freeLagTimeouts), 0), 1)
+	share := computeShare(lagTimeouts)
 	if share >= MinSustainedShare {
 		return share
 	}
 	now := t.clock.Now()
 	cost := (1 - share/MinSustainedShare) * t.timing.TickInterval().Seconds()
-	if now < meter.reserveUntil && meter.reserve.TryTake(now, reserveLimit, cost) {
+	// A slow machine may use half of its reserve to follow a burst of load, and can still rejoin afterwards.
+	isRecoverable := share > 0 && meter.reserve.GetTokens(now, reserveLimit) > reserveLimit.Burst/2
+	mayUseReserve := isRecoverable || now < meter.reserveUntil
+	if mayUseReserve && meter.reserve.TryTake(now, reserveLimit, cost) {
 		return share
 	}
 	return MinSustainedShare
+}
+
+func computeShare(lagTimeouts float64) float64 {
+	if lagTimeouts >= maxLagTimeouts {
+		return 0
+	}
+	return math.Exp2(-max(lagTimeouts-freeLagTimeouts, 0) / halfShareTimeouts)
 }

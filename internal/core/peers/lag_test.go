@@ -50,15 +50,18 @@ func (m *lagModel) reportProgress(voter protocol.MemberID, executed float64) {
 }
 
 func TestClusterSettlesAtTheRateOfItsSlowestVoter(t *testing.T) {
-	const tickCount = 1000
+	// The load starts at once at twice the lowest speed, so the lag overshoots in the first seconds.
+	const tickCount, settlingTickCount = 1500, 150
 	for _, slowVoter := range []protocol.MemberID{0, 1} {
-		for _, speed := range []float64{0.7, 0.85, 1} {
+		for _, speed := range []float64{0.5, 0.7, 0.85, 1} {
 			model := newLagModel(4)
 			var executed, longestLagMs float64
-			for range tickCount {
+			for tick := range tickCount {
 				model.runTick(true)
 				executed = min(executed+speed*model.getTickMs(), model.certified)
-				longestLagMs = max(longestLagMs, (model.certified-executed)/speed)
+				if tick >= settlingTickCount {
+					longestLagMs = max(longestLagMs, (model.certified-executed)/speed)
+				}
 				if slowVoter == 0 {
 					model.table.RecordOwnProgress(protocol.Sequence(executed), true)
 				} else {
@@ -96,7 +99,7 @@ func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
 			}
 			for liar := range protocol.MemberID(liarCount) {
 				// A turn overlaps the next one by the time in which a lag becomes long.
-				isTurn := (model.clock.now+time.Duration(liar)*turnTime)%(liarCount*turnTime) < turnTime+time.Second
+				isTurn := (model.clock.now+time.Duration(liar)*turnTime)%(liarCount*turnTime) < turnTime+1500*time.Millisecond
 				if isTurn || !test.takesTurns {
 					model.reportProgress(liar+1, 0)
 				}
@@ -108,8 +111,8 @@ func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
 	}
 }
 
-func TestOnlyAReturningVoterLowersTheShareToZero(t *testing.T) {
-	for absence, expectedZeroTime := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: maxRejoinTime - time.Second} {
+func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
+	for absence, expectedZeroTime := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: maxRejoinTime - 1500*time.Millisecond} {
 		model := newLagModel(4)
 		model.table.UpdateLoadShare(false)
 		model.reportProgress(1, 0)
