@@ -87,9 +87,10 @@ func readCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkBlock reports the elapsed time and the CPU time of the executor and the ledger, with 3 million accounts.
+// BenchmarkBlock reports the elapsed time and the CPU time of the executor and the ledger, with 3 million accounts and
+// an open capture.
 func BenchmarkBlock(b *testing.B) {
-	const accountCount, paymentCount = 3_000_000, 2_000_000
+	const accountCount, paymentCount, paymentsPerCapture = 3_000_000, 2_000_000, 200_000
 	for _, load := range []struct{ isSkewed, isCompact bool }{{true, true}, {false, true}, {true, false}} {
 		b.Run(fmt.Sprintf("skewed=%t,compact=%t", load.isSkewed, load.isCompact), func(b *testing.B) {
 			driver := newBlockDriver(b, accountCount)
@@ -97,10 +98,16 @@ func BenchmarkBlock(b *testing.B) {
 			for _, blockSize := range []int{400, 10_000} {
 				b.Run(fmt.Sprint("payments=", blockSize), func(b *testing.B) {
 					requestCount := blockSize / benchmarkRequestSize
+					captured := driver.Capture()
 					startTime := readCPUTime(b)
 					for offset := 0; b.Loop(); offset = (offset + requestCount) % len(requests) {
+						if offset%(paymentsPerCapture/benchmarkRequestSize) == 0 {
+							captured.Release()
+							captured = driver.Capture()
+						}
 						driver.executeBlock(requests[offset : offset+requestCount])
 					}
+					captured.Release()
 					b.ReportMetric(float64(b.Elapsed())/float64(b.N*blockSize), "ns/payment")
 					b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N*blockSize), "CPU-ns/payment")
 				})
