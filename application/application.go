@@ -135,6 +135,12 @@ type ResultWriter interface {
 	WriteResult(result []byte)
 }
 
+// ResultListWriter is an optional interface of a ResultWriter, which a replica's has.
+type ResultListWriter interface {
+	// WriteResultList is WriteResult for each result in list, where it follows its size (1 byte).
+	WriteResultList(list []byte)
+}
+
 // Snapshot is a captured state, as a list of chunks. Replicas store and
 // transfer only the chunks that they lack, so data that rarely changes belongs
 // in chunks of its own. One goroutine calls the methods, concurrently with

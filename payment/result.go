@@ -285,9 +285,20 @@ const (
 
 // AppendTransferResult is AppendResult for the result of a transfer. It skips the other fields.
 func AppendTransferResult(buffer []byte, result *Result) []byte {
+	if result.isOrdinarySettlement() {
+		date := result.Partition
+		return append(buffer, tagCreditorMember, byte(result.CreditorMember), tagPartition, byte(date)|0x80, byte(date>>7)|0x80, byte(date>>14))
+	}
 	extended := appendField(appendTransferFields(buffer, result), tagToday, uint64(result.Today))
 	extended = appendField(extended, tagLastSequence, result.LastSequence)
 	return finishResult(result.appendLinks(extended), len(buffer))
+}
+
+// isOrdinarySettlement reports whether the result of a transfer has only a CreditorMember of one byte and a Partition of three.
+// That is nearly every result, and the general encoder takes four times as long.
+func (result *Result) isOrdinarySettlement() bool {
+	otherFields := uint64(result.Reason) | uint64(result.Today) | result.LastSequence | uint64(result.Links[0]|result.Links[1])
+	return otherFields == 0 && !result.IsUnfenced && !result.Decided.isSet() && uint(result.CreditorMember-1) < 0x7f && result.Partition >= 1<<14
 }
 
 func appendTransferFields(buffer []byte, result *Result) []byte {

@@ -298,14 +298,6 @@ func cutSecondaryID(data []byte, buffer *identifierBuffer, paymentID []byte) (te
 	return text, size
 }
 
-// cutUvarint returns a size of 0 unless data begins with the shortest varint of a value.
-func cutUvarint(data []byte) (value uint64, size int) {
-	if value, size = binary.Uvarint(data); size <= 0 || size > 1 && data[size-1] == 0 {
-		return 0, 0
-	}
-	return value, size
-}
-
 // CopyTransfer returns the fields of an instruction of KindTransfer.
 func (instruction *Instruction) CopyTransfer() Transfer {
 	return Transfer{

@@ -72,3 +72,14 @@ func (w *resultWriter) WriteResult(result []byte) {
 	w.data = protocol.AppendItem(w.data, result)
 	w.resultCount++
 }
+
+// WriteResultList implements application.ResultListWriter. It panics if list ends within a result.
+func (w *resultWriter) WriteResultList(list []byte) {
+	for rest := list; len(rest) > 0; rest = rest[1+int(rest[0]):] {
+		if rest[0] > application.MaxResultSize {
+			w.oversizedResultSize = int(rest[0])
+		}
+		w.resultCount++
+	}
+	w.data = append(w.data, list...)
+}

@@ -67,21 +67,42 @@ func (r *recorder) flushRecords() {
 	request := r.request
 	mayFormGroup := r.state.version >= versionRecordGroups && request.Header != nil && r.heldCount >= payment.MinGroupSize
 	isGroup := mayFormGroup && r.heldCount == len(request.Instructions) && int(r.heldResults[0]) <= payment.MaxFirstResultSize
-	record := payment.Record{Sequence: request.Sequence, Time: request.Time.UnixNano()}
-	for rest := r.heldResults; len(rest) > 0; r.writtenCount++ {
-		record.Index = uint32(request.Index + r.writtenCount)
-		record.Result = rest[1 : 1+rest[0]]
-		rest = rest[1+rest[0]:]
-		if !isGroup {
-			record.Instruction = request.Instructions[r.writtenCount]
-			r.state.hasher.addRecord(r.digest, &record)
-		} else if r.writtenCount == 0 {
-			r.buffer = payment.AppendGroupTrailer(append(r.buffer[:0], record.Result...), r.heldCount, request.Header)
-			record.Result = r.buffer
-			r.state.hasher.addGroup(r.digest, &payment.RecordGroup{First: record, OtherResults: rest, RequestDigest: request.Digest})
-		}
+	record := payment.Record{Sequence: request.Sequence, Index: uint32(request.Index + r.writtenCount), Time: request.Time.UnixNano()}
+	unwritten := r.heldResults
+	if isGroup {
+		record.Result, unwritten = cutResult(unwritten)
+		r.buffer = payment.AppendGroupTrailer(append(r.buffer[:0], record.Result...), r.heldCount, request.Header)
+		record.Result = r.buffer
+		r.state.hasher.addGroup(r.digest, &payment.RecordGroup{First: record, OtherResults: unwritten, RequestDigest: request.Digest})
 		r.output.WriteResult(record.Result)
+	} else {
+		rest := unwritten
+		for _, record.Instruction = range request.Instructions[r.writtenCount:][:r.heldCount] {
+			record.Result, rest = cutResult(rest)
+			r.state.hasher.addRecord(r.digest, &record)
+			record.Index++
+		}
 	}
+	writeResultList(r.output, unwritten)
+	r.writtenCount += r.heldCount
 	r.heldResults = r.heldResults[:0]
 	r.heldCount = 0
+}
+
+// cutResult splits list, in which each result follows its size (1 byte), after the first.
+func cutResult(list []byte) (result, rest []byte) {
+	end := 1 + int(list[0])
+	return list[1:end], list[end:]
+}
+
+func writeResultList(output application.ResultWriter, list []byte) {
+	if writer, isListWriter := output.(application.ResultListWriter); isListWriter {
+		writer.WriteResultList(list)
+		return
+	}
+	for len(list) > 0 {
+		var result []byte
+		result, list = cutResult(list)
+		output.WriteResult(result)
+	}
 }
