@@ -101,8 +101,19 @@ func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool
 		return false
 	}
 	data = data[size:]
-	if data, isValid = instruction.cutCompactAccounts(data, flags); !isValid {
-		return false
+	if instruction.Purpose != PurposeFunding {
+		instruction.Account, size, instruction.Envelope.HidesDebtor = cutCompactAccount(data, &instruction.buffers[1])
+		if size == 0 {
+			return false
+		}
+		data = data[size:]
+	}
+	if instruction.Purpose != PurposeDefunding {
+		instruction.Creditor, size, instruction.Envelope.HidesCreditor = cutCompactAccount(data, &instruction.buffers[2])
+		if size == 0 {
+			return false
+		}
+		data = data[size:]
 	}
 	if data, isValid = instruction.cutOptionalFields(flags, data); !isValid {
 		return false
@@ -118,28 +129,6 @@ func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool
 		return instruction.decodeEnvelope(data)
 	}
 	return !instruction.Envelope.HidesAccount() && instruction.decodeDetails(data)
-}
-
-func (instruction *Instruction) cutCompactAccounts(data []byte, flags byte) (rest []byte, isValid bool) {
-	size := instruction.cutAccountKeys(data, flags)
-	if size != 0 {
-		return data[size:], true
-	}
-	if instruction.Purpose != PurposeFunding {
-		instruction.Account, size, instruction.Envelope.HidesDebtor = cutCompactAccount(data, &instruction.buffers[1])
-		if size == 0 {
-			return nil, false
-		}
-		data = data[size:]
-	}
-	if instruction.Purpose != PurposeDefunding {
-		instruction.Creditor, size, instruction.Envelope.HidesCreditor = cutCompactAccount(data, &instruction.buffers[2])
-		if size == 0 {
-			return nil, false
-		}
-		data = data[size:]
-	}
-	return data, true
 }
 
 // cutCompactID sets ID and returns its size in data, or 0 if it is malformed.

@@ -229,7 +229,6 @@ func FuzzCompactTransfer(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		requireCanonicalIfTransfer(t, data)
-		requireEqualWithoutAccounts(t, data)
 		var instruction Instruction
 		if instruction.Decode(data) == nil && instruction.Kind == KindTransfer && instruction.Version == CompactVersion {
 			require.NoError(t, nullCipher{}.OpenEnvelope(data, &instruction))

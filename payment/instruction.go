@@ -156,8 +156,6 @@ type Instruction struct {
 	Fields
 	// MayOmitID lets Decode leave ID empty where it need not unpack the ID to validate the transfer.
 	MayOmitID bool
-	// MayOmitAccounts lets Decode set DebtorKey and CreditorKey of a payment, and then leave Account and Creditor empty.
-	MayOmitAccounts bool
 	// PlaintextBuffer is memory that an Opener reuses.
 	PlaintextBuffer []byte
 	// buffers hold the ID, debtor, creditor and secondary IDs of a transfer.
@@ -210,8 +208,6 @@ type Fields struct {
 	Envelope Envelope
 	// details is a result of Details.appendEncoding.
 	details []byte
-	// DebtorKey and CreditorKey are zero unless they replace Account and Creditor. See Instruction.MayOmitAccounts.
-	DebtorKey, CreditorKey IBANKey
 	// OriginalAmount and original are set in a return. See CopyOriginal.
 	OriginalAmount int64
 	original       []byte

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
-	"math"
 	"math/bits"
 	"slices"
 )
@@ -79,28 +78,23 @@ func listDigitLayouts() (layouts [MaxAccountIDSize - bbanOffset + 1]digitLayout)
 	return layouts
 }
 
-// getPrefixRemainder returns the value of prefix, which is alphanumeric, in an IBAN's number, modulo 97.
-func getPrefixRemainder(prefix []byte) (remainder uint64) {
+// getPrefixRemainder returns the value of prefix in an IBAN's number, modulo 97, and whether prefix is alphanumeric.
+func getPrefixRemainder(prefix []byte) (remainder uint64, isValid bool) {
 	for _, character := range prefix {
+		if !isLetter(character) && !isDigit(character) {
+			return 0, false
+		}
 		remainder = appendIBANCharacter(remainder, character) % 97
 	}
-	return remainder
+	return remainder, true
 }
 
-// ibanParts is a valid IBAN of one of packedCountries. Its BBAN is a prefix, and then digitCount digits with the value
-// high * 10^lowDigitCount + low. The prefix is passed separately, since a slice in the struct would escape to the heap.
-type ibanParts struct {
-	countryIndex int
-	digitCount   int
-	high, low    uint64
-}
-
-// getHead returns the first four characters of the IBAN. It applies ISO 7064 MOD 97-10.
-func (p *ibanParts) getHead(prefix []byte) uint32 {
+// getHead returns the first four characters of the IBAN whose BBAN is a prefix with prefixRemainder, and then digitCount
+// digits with the value high * 10^lowDigitCount + low. It applies ISO 7064 MOD 97-10.
+func (c *packedCountry) getHead(prefixRemainder uint64, digitCount int, high, low uint64) uint32 {
 	const highFactor = uint64(1e16) % 97
-	country := &packedCountries[p.countryIndex]
-	remainder := uint32((getPrefixRemainder(prefix)*digitLayouts[p.digitCount].prefixFactor + p.high*highFactor + p.low) % 97)
-	return uint32(country.code) | uint32(country.checkDigits[remainder])<<16
+	remainder := uint32((prefixRemainder*digitLayouts[digitCount].prefixFactor + high*highFactor + low) % 97)
+	return uint32(c.code) | uint32(c.checkDigits[remainder])<<16
 }
 
 func appendPackedAccount(buffer, id []byte) []byte {
@@ -112,61 +106,38 @@ func appendPackedAccount(buffer, id []byte) []byte {
 
 // appendPackedIBAN appends nothing unless id is a valid IBAN of one of packedCountries.
 func appendPackedIBAN(buffer, id []byte) (_ []byte, isPacked bool) {
-	var parts ibanParts
-	prefix, isValid := parts.parseText(id)
-	if !isValid {
+	if len(id) < minIBANSize || !isLetter(id[0]) || !isLetter(id[1]) {
+		return buffer, false
+	}
+	countryIndex := int(packedCountryNumbers[id[0]-'A'][id[1]-'A']) - 1
+	if countryIndex < 0 || int(packedCountries[countryIndex].ibanSize) != len(id) {
+		return buffer, false
+	}
+	digitOffset := len(id)
+	for digitOffset > bbanOffset && isDigit(id[digitOffset-1]) {
+		digitOffset--
+	}
+	prefix, digits := id[bbanOffset:digitOffset], id[digitOffset:]
+	highCount := max(len(digits)-lowDigitCount, 0)
+	high, low := parseDigits(digits[:highCount]), parseDigits(digits[highCount:])
+	prefixRemainder, isValid := getPrefixRemainder(prefix)
+	if !isValid || packedCountries[countryIndex].getHead(prefixRemainder, len(digits), high, low) != binary.LittleEndian.Uint32(id) {
 		return buffer, false
 	}
 	if len(prefix) == 0 {
-		buffer = append(buffer, byte(parts.countryIndex))
+		buffer = append(buffer, byte(countryIndex))
 	} else {
-		buffer = append(append(buffer, formLetters+byte(parts.countryIndex), byte(len(prefix))), prefix...)
+		buffer = append(append(buffer, formLetters+byte(countryIndex), byte(len(prefix))), prefix...)
 	}
-	layout := &digitLayouts[parts.digitCount]
-	return appendNumber(appendNumber(buffer, parts.low, layout.lowSize), parts.high, layout.highSize), true
+	layout := &digitLayouts[len(digits)]
+	return appendNumber(appendNumber(buffer, low, layout.lowSize), high, layout.highSize), true
 }
 
-// parseText reports whether id is a valid IBAN of one of packedCountries. Countries vary too much for branch prediction,
-// so it converts the last 32 characters as four words.
-func (p *ibanParts) parseText(id []byte) (prefix []byte, isValid bool) {
-	if len(id) < minIBANSize || !isLetter(id[0]) || !isLetter(id[1]) {
-		return nil, false
+func parseDigits(digits []byte) (number uint64) {
+	for _, digit := range digits {
+		number = number*10 + uint64(digit-'0')
 	}
-	p.countryIndex = int(packedCountryNumbers[id[0]-'A'][id[1]-'A']) - 1
-	if p.countryIndex < 0 || int(packedCountries[p.countryIndex].ibanSize) != len(id) {
-		return nil, false
-	}
-	word0, word1 := loadDigitsBefore(id, len(id)-24), loadDigitsBefore(id, len(id)-16)
-	word2, word3 := loadDigitsBefore(id, len(id)-8), loadDigitsBefore(id, len(id))
-	otherCharacters := findNonDigits(word0) | findNonDigits(word1)<<8 | findNonDigits(word2)<<16 | findNonDigits(word3)<<24
-	count := min(bits.LeadingZeros32(otherCharacters), len(id)-bbanOffset)
-	p.digitCount = count
-	prefix = id[bbanOffset : len(id)-count]
-	p.high = parseLastDigits(word0, count-24)*1e8 + parseLastDigits(word1, count-16)
-	p.low = parseLastDigits(word2, count-8)*1e8 + parseLastDigits(word3, count)
-	return prefix, isAlphanumeric(prefix) && p.getHead(prefix) == binary.LittleEndian.Uint32(id)
-}
-
-// loadDigitsBefore returns the eight characters of text that precede end, with each digit replaced by its value. A
-// position before the start of text, which has at least eight characters, counts as no digit.
-func loadDigitsBefore(text []byte, end int) uint64 {
-	start := max(end-8, 0)
-	return binary.LittleEndian.Uint64(text[start:])<<(8*uint(start+8-end)) ^ '0'*lowBits
-}
-
-// findNonDigits returns one bit for each byte of word, which is set if the byte is above 9.
-func findNonDigits(word uint64) uint32 {
-	const gatherFactor = 0x0102040810204080
-	flags := (word&(0x7f*lowBits) + (0x7f-9)*lowBits | word) >> 7 & lowBits
-	return uint32(flags * gatherFactor >> 56)
-}
-
-// parseLastDigits returns the number whose digits are the last count bytes of word. count may be outside 0 to 8.
-func parseLastDigits(word uint64, count int) uint64 {
-	word &^= math.MaxUint64 >> (8 * uint(max(count, 0)))
-	word = word * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
-	word = word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
-	return word * (10_000<<32 + 1) >> 32
+	return number
 }
 
 // appendNumber appends the lowest size bytes of number, little-endian.
@@ -187,71 +158,58 @@ func loadNumber(data []byte, size int) (number uint64) {
 
 // cutPackedAccount is cutIdentifier for the forms of appendPackedAccount.
 func cutPackedAccount(data []byte, buffer *identifierBuffer) (text []byte, size int) {
-	var parts ibanParts
-	if prefix, size := parts.cutPacked(data); size != 0 {
-		return parts.format(prefix, buffer), size
-	}
-	if len(data) == 0 || data[0] != formIdentifier {
+	if len(data) < 2 {
 		return nil, 0
 	}
-	text, size = cutIdentifier(data[1:], &accountIDRule, buffer)
-	if _, isIBAN := parts.parseText(text); size == 0 || isIBAN {
-		return nil, 0
-	}
-	return text, 1 + size
-}
-
-// cutPacked decodes the packed IBAN at the start of data and returns its size, or 0 if there is none.
-func (p *ibanParts) cutPacked(data []byte) (prefix []byte, size int) {
-	if len(data) < 2 || data[0] >= 2*formLetters {
-		return nil, 0
-	}
-	p.countryIndex = int(data[0])
-	offset := 1
-	if data[0] >= formLetters {
-		p.countryIndex -= formLetters
-		offset = 2 + int(data[1])
-		if offset == 2 || offset > len(data) || !isLetter(data[offset-1]) || !isAlphanumeric(data[2:offset]) {
-			return nil, 0
+	switch form := data[0]; {
+	case form < formLetters:
+		return unpackIBAN(data, 1, &packedCountries[form], 0, 0, buffer)
+	case form < 2*formLetters && data[1] > 0 && len(data) >= 2+int(data[1]):
+		prefix := data[2 : 2+int(data[1])]
+		prefixRemainder, isValid := getPrefixRemainder(prefix)
+		text, size = unpackIBAN(data, 2+len(prefix), &packedCountries[form-formLetters], len(prefix), prefixRemainder, buffer)
+		if size != 0 && isValid && isLetter(prefix[len(prefix)-1]) {
+			copy(text[bbanOffset:], prefix)
+			return text, size
 		}
-		prefix = data[2:offset]
+	case form == formIdentifier:
+		text, size = cutIdentifier(data[1:], &accountIDRule, buffer)
+		if _, isPacked := appendPackedIBAN(new(identifierBuffer)[:0], text); size != 0 && !isPacked {
+			return text, 1 + size
+		}
 	}
-	p.digitCount = int(packedCountries[p.countryIndex].ibanSize) - bbanOffset - len(prefix)
-	if p.digitCount < 0 {
-		return nil, 0
-	}
-	layout := &digitLayouts[p.digitCount]
-	size = offset + layout.lowSize + layout.highSize
-	if size > len(data) {
-		return nil, 0
-	}
-	p.low = loadNumber(data[offset:], layout.lowSize)
-	p.high = loadNumber(data[offset+layout.lowSize:], layout.highSize)
-	if p.low >= layout.lowLimit || p.high >= layout.highLimit {
-		return nil, 0
-	}
-	return prefix, size
+	return nil, 0
 }
 
-// format returns the IBAN, at the end of buffer. Countries vary too much for branch prediction, so it formats all digits of
-// both numbers.
-func (p *ibanParts) format(prefix []byte, buffer *identifierBuffer) (text []byte) {
+// unpackIBAN decodes the digits at offset of data, and returns the offset after them, or 0. The caller writes the prefix
+// into text. Countries vary too much for branch prediction, so it formats all digits of both numbers, at the end of buffer.
+func unpackIBAN(data []byte, offset int, country *packedCountry, prefixSize int, prefixRemainder uint64, buffer *identifierBuffer) (text []byte, end int) {
+	digitCount := int(country.ibanSize) - bbanOffset - prefixSize
+	if digitCount < 0 {
+		return nil, 0
+	}
+	layout := &digitLayouts[digitCount]
+	if end = offset + layout.lowSize + layout.highSize; end > len(data) {
+		return nil, 0
+	}
+	low := loadNumber(data[offset:], layout.lowSize)
+	high := loadNumber(data[offset+layout.lowSize:], layout.highSize)
+	if low >= layout.lowLimit || high >= layout.highLimit {
+		return nil, 0
+	}
 	order := binary.LittleEndian
-	high := p.high
+	head := country.getHead(prefixRemainder, digitCount, high, low)
 	order.PutUint64(buffer[16:], '0'*lowBits)
 	if high >= 1e8 {
 		order.PutUint64(buffer[16:], formatEightDigits(high/1e8))
 		high %= 1e8
 	}
 	order.PutUint64(buffer[24:], formatEightDigits(high))
-	order.PutUint64(buffer[32:], formatEightDigits(p.low/1e8))
-	order.PutUint64(buffer[40:], formatEightDigits(p.low%1e8))
-	text = buffer[len(buffer)-int(packedCountries[p.countryIndex].ibanSize):]
-	order.PutUint32(text, p.getHead(prefix))
-	if len(prefix) > 0 {
-		copy(text[bbanOffset:], prefix)
-	}
-	return text
+	order.PutUint64(buffer[32:], formatEightDigits(low/1e8))
+	order.PutUint64(buffer[40:], formatEightDigits(low%1e8))
+	text = buffer[len(buffer)-int(country.ibanSize):]
+	order.PutUint32(text, head)
+	return text, end
 }
 
 // formatEightDigits returns the decimal digits of a number below 10^8 as a little-endian word. It divides all lanes of the

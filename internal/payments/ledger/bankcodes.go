@@ -92,7 +92,7 @@ type accountOwners struct {
 }
 
 func (o accountOwners) getOwner(account uint32) int {
-	return o.directory.getOwner(o.table.getKeyEntry(int(account)).getOwner())
+	return o.directory.getOwner(o.table.records.getRecord(int(account)))
 }
 
 // addAccounts counts the accounts of added, which follow all that are counted.

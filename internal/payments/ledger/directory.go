@@ -32,8 +32,8 @@ type memberState struct {
 	AccountQuota uint32
 }
 
-// getOwner returns the member that now owns the accounts that were created for member.
-func (d *directorySource) getOwner(member int) int { return int(d.members[member].Owner) }
+// getOwner returns the member that owns the account of r now.
+func (d *directorySource) getOwner(r *record) int { return int(d.members[r.getOwner()].Owner) }
 
 // addMembers extends members to at least memberCount.
 func (d *directorySource) addMembers(memberCount int) {
@@ -78,9 +78,9 @@ func newDirectory(t *table, source directorySource) *directory {
 	for _, account := range source.unnormalized {
 		record := t.records.getRecord(account)
 		iban := payment.NormalizeAccountID(string(record.getID()))
-		d.addSpelling(iban, d.getOwner(record.getOwner()), account)
-		if normalized := newLookup([]byte(iban)); t.resolveAccount([]byte(iban), &normalized) {
-			d.addSpelling(iban, d.getOwner(normalized.owner), normalized.account)
+		d.addSpelling(iban, d.getOwner(record), account)
+		if normalized := t.newLookup([]byte(iban)); t.resolveAccount([]byte(iban), &normalized) {
+			d.addSpelling(iban, d.getOwner(normalized.record), normalized.account)
 		}
 	}
 	return d
@@ -115,8 +115,8 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 		account = owned
 	}
 	if account != severalAccounts {
-		t.selectAccount(account, l)
-	} else if *l = newLookup(exactID); !t.resolveAccount(exactID, l) || d.getOwner(l.owner) != key.owner {
+		l.account, l.record = account, t.records.getRecord(account)
+	} else if *l = t.newLookup(exactID); !t.resolveAccount(exactID, l) || d.getOwner(l.record) != key.owner {
 		return payment.ReasonAmbiguousAccount
 	}
 	return payment.ReasonNone
@@ -125,9 +125,9 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 // checkNamedMember applies the rule that an ID without a bank code does not say whose account it is.
 func (d *directory) checkNamedMember(transfer *payment.Instruction, id []byte, l *lookup) payment.Reason {
 	switch {
-	case transfer.HasCreditorMember && transfer.CreditorMember != d.getOwner(l.owner):
+	case transfer.HasCreditorMember && transfer.CreditorMember != d.getOwner(l.record):
 		return payment.ReasonWrongCreditorMember
-	case !transfer.HasCreditorMember && l.account >= d.firstOpenedAccount && l.key.isHashed() && !payment.HasIBANFormat(string(id)):
+	case !transfer.HasCreditorMember && l.account >= d.firstOpenedAccount && !payment.HasIBANFormat(string(id)):
 		return payment.ReasonCreditorMemberRequired
 	}
 	return payment.ReasonNone

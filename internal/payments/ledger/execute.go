@@ -122,7 +122,7 @@ func (s *state) hasTrialGrant(request *application.Request) bool {
 // findAccount resolves an account ID in any spelling for member.
 func (ledger *Ledger) findAccount(member int, exactID []byte) (found lookup, reason payment.Reason) {
 	id := []byte(payment.NormalizeAccountID(string(exactID)))
-	found = newLookup(id)
+	found = ledger.table.newLookup(id)
 	reason = ledger.state.directory.resolveAccount(&ledger.table, id, exactID, member, &found)
 	return found, reason
 }
@@ -132,7 +132,7 @@ func (ledger *Ledger) openAccount(member int, exactID []byte) payment.Reason {
 	found, reason := ledger.findAccount(member, exactID)
 	refusal := s.directory.checkNewAccount(member, id, s.isTrial)
 	// From version 4, an ID that the member could not open anyway does not reveal another member's account.
-	isHidden := s.version >= versionHiddenAccounts && refusal != payment.ReasonNone && (reason != payment.ReasonNone || s.directory.getOwner(found.owner) != member)
+	isHidden := s.version >= versionHiddenAccounts && refusal != payment.ReasonNone && (reason != payment.ReasonNone || s.directory.getOwner(found.record) != member)
 	if reason != payment.ReasonUnknownAccount && !isHidden {
 		return payment.ReasonAccountExists
 	}

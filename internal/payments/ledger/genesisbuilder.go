@@ -45,7 +45,7 @@ func (builder *GenesisBuilder) AddAccounts(accounts []payment.Account) (addedCou
 	var addressBuffer [insertGroupSize]uintptr
 	for group := range slices.Chunk(accounts, insertGroupSize) {
 		for offset := range group {
-			addressBuffer[offset] = index.getSlotAddress(newLookup([]byte(group[offset].ID)).hash)
+			addressBuffer[offset] = index.getSlotAddress(index.hashID([]byte(group[offset].ID)))
 		}
 		memory.Prefetch(addressBuffer[:len(group)])
 		for _, account := range group {
@@ -70,7 +70,7 @@ func (builder *GenesisBuilder) AddAccount(account payment.Account) error {
 		return err
 	}
 	table, memberCount, id := &builder.ledger.table, builder.ledger.config.MemberCount, []byte(account.ID)
-	exists := table.resolveAccount(id, new(newLookup(id)))
+	_, exists := table.findAccount(id, table.index.hashID(id))
 	switch {
 	case exists:
 		return &payment.FieldError{Field: "account", Problem: "is listed twice"}

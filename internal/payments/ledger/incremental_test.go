@@ -77,8 +77,8 @@ func TestIndexOfSeveralPartitionsFindsEveryAccount(t *testing.T) {
 	table := &l.ledger.table
 	for expected := range table.accountCount {
 		id := table.records.getRecord(expected).getID()
-		if actual := newLookup(id); !table.resolveAccount(id, &actual) || actual.account != expected {
-			t.Fatalf("the lookup of account %d gives %+v", expected, actual)
+		if actual, exists := table.findAccount(id, table.index.hashID(id)); !exists || actual != expected {
+			t.Fatalf("the lookup of account %d gives %d and %t", expected, actual, exists)
 		}
 	}
 }

@@ -1,17 +1,21 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
+	"hash/maphash"
 	"unsafe"
 )
 
 const minSlotCount = 16
 
-// index maps account keys to account numbers by open addressing with linear
-// probing. It is derived data, and no result depends on its layout.
+// index maps account IDs to account numbers by open addressing with linear
+// probing. Its hash has a random seed, so members cannot choose IDs that
+// collide; the index is derived data and no result depends on its layout.
 type index struct {
+	seed maphash.Seed
 	// A slot is zero, or an account number plus one in the bits of accountMask
-	// and a tag from the key's hash in the others.
+	// and a tag from the ID's hash in the others.
 	slots       []uint32
 	accountMask uint32
 	// accountCount is the number of accounts indexed, from account 0.
@@ -19,11 +23,13 @@ type index struct {
 }
 
 // newIndex returns an empty index.
-func newIndex() index {
-	var x index
+func newIndex(seed maphash.Seed) index {
+	x := index{seed: seed}
 	_ = x.build(nil, 0) // Only a duplicate ID fails.
 	return x
 }
+
+func (x *index) hashID(id []byte) uint64 { return maphash.Bytes(x.seed, id) }
 
 // getSlotAddress returns the address of the first slot of hash, for memory.Prefetch.
 func (x *index) getSlotAddress(hash uint64) uintptr {
@@ -56,7 +62,7 @@ func (x *index) findCandidate(hash uint64, slot int) (account, candidateSlot int
 
 // extend indexes the records up to accountCount, and rebuilds the index if that
 // would fill more than three quarters of it. It fails on a duplicate ID.
-func (x *index) extend(records *keyedRecords, accountCount int) error {
+func (x *index) extend(records recordPages, accountCount int) error {
 	if !x.hasRoom(accountCount) {
 		return x.build(records, accountCount)
 	}
@@ -67,14 +73,14 @@ func (x *index) extend(records *keyedRecords, accountCount int) error {
 func (x *index) hasRoom(accountCount int) bool { return accountCount <= len(x.slots)/4*3 }
 
 // appendDistinct is appendAccounts for records whose IDs are known to differ.
-func (x *index) appendDistinct(records *keyedRecords, accountCount int) {
+func (x *index) appendDistinct(records recordPages, accountCount int) {
 	if err := x.appendAccounts(records, accountCount); err != nil {
 		panic(err)
 	}
 }
 
 // appendAccounts indexes the records up to accountCount, which is below the number of slots. It fails on a duplicate ID.
-func (x *index) appendAccounts(records *keyedRecords, accountCount int) error {
+func (x *index) appendAccounts(records recordPages, accountCount int) error {
 	for ; x.accountCount < accountCount; x.accountCount++ {
 		if err := x.insertAccount(records, x.accountCount); err != nil {
 			return err
@@ -83,12 +89,12 @@ func (x *index) appendAccounts(records *keyedRecords, accountCount int) error {
 	return nil
 }
 
-func (x *index) newInsertion(records *keyedRecords, account int) insertion {
-	hash := records.getKeyEntry(account).getKey().computeHash()
+func (x *index) newInsertion(records recordPages, account int) insertion {
+	hash := x.hashID(records.getRecord(account).getID())
 	return uint64(x.getFirstSlot(hash))<<32 | uint64(uint32(hash)&^x.accountMask|uint32(account+1))
 }
 
-func (x *index) insertAccount(records *keyedRecords, account int) error {
+func (x *index) insertAccount(records recordPages, account int) error {
 	overflows, err := x.insertBelow(records, []insertion{x.newInsertion(records, account)}, len(x.slots))
 	if len(overflows) > 0 {
 		_, err = x.insertBelow(records, []insertion{uint64(uint32(overflows[0]))}, len(x.slots)) // Wrap around to slot 0.
@@ -97,12 +103,12 @@ func (x *index) insertAccount(records *keyedRecords, account int) error {
 }
 
 // insertBelow returns the insertions that find no free slot below end, and accesses no other slot.
-func (x *index) insertBelow(records *keyedRecords, insertions []insertion, end int) (overflows []insertion, err error) {
+func (x *index) insertBelow(records recordPages, insertions []insertion, end int) (overflows []insertion, err error) {
 	slots := x.slots[:end]
 	for _, next := range insertions {
 		slot, account := getInsertionSlot(next), x.getAccount(uint32(next))
 		for ; slot < len(slots) && slots[slot] != 0; slot++ {
-			if x.matchesTag(slots[slot], next) && records.haveEqualIDs(x.getAccount(slots[slot]), account) {
+			if x.matchesTag(slots[slot], next) && bytes.Equal(records.getRecord(x.getAccount(slots[slot])).getID(), records.getRecord(account).getID()) {
 				return nil, fmt.Errorf("account number %d has the ID of another account", account)
 			}
 		}

@@ -17,7 +17,7 @@ func getInsertionSlot(i insertion) int { return int(i >> 32) }
 
 // build replaces the index with one that accountCount records half fill. It sorts them by partition first, so
 // that one core fills each partition without a cache miss or an atomic operation per account.
-func (x *index) build(records *keyedRecords, accountCount int) error {
+func (x *index) build(records recordPages, accountCount int) error {
 	slotCount := max(minSlotCount, 2*accountCount)
 	x.slots, x.accountMask, x.accountCount = memory.AllocateTable[uint32](slotCount), 1<<bits.Len(uint(slotCount))-1, accountCount
 	insertions := slices.Collect(slices.Chunk(memory.AllocateTable[insertion](accountCount), recordsPerPage))
@@ -47,7 +47,7 @@ func (x *index) build(records *keyedRecords, accountCount int) error {
 }
 
 // sortPage fills sorted with the insertions of one page, and returns where each partition starts in it.
-func (x *index) sortPage(records *keyedRecords, page int, sorted []insertion, partitionCount int) []uint16 {
+func (x *index) sortPage(records recordPages, page int, sorted []insertion, partitionCount int) []uint16 {
 	var buffer [recordsPerPage]insertion
 	unsorted, offsets := buffer[:len(sorted)], make([]uint16, partitionCount+1)
 	for offset := range unsorted {

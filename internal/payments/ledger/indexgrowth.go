@@ -1,5 +1,7 @@
 package ledger
 
+import "slices"
+
 // A larger index catches up by at most this many accounts at each opening of an account, and at each window.
 const accountsPerOpening, accountsPerWindow = 4, 1024
 
@@ -13,7 +15,7 @@ type indexGrowth struct {
 // indexLastAccount adds the newest record to the index. A larger one is built from a load of three quarters on, and
 // awaited only at 15 sixteenths.
 func (t *table) indexLastAccount() {
-	t.index.appendDistinct(&t.keyedRecords, t.accountCount)
+	t.index.appendDistinct(t.records, t.accountCount)
 	if t.growth == nil && !t.index.hasRoom(t.accountCount) {
 		t.startGrowth()
 	}
@@ -25,11 +27,11 @@ func (t *table) indexLastAccount() {
 }
 
 func (t *table) startGrowth() {
-	growth := &indexGrowth{built: make(chan struct{})}
-	records, accountCount := t.clonePages(), t.accountCount
+	growth := &indexGrowth{index: index{seed: t.index.seed}, built: make(chan struct{})}
+	records, accountCount := slices.Clone(t.records), t.accountCount
 	t.growth = growth
 	go func() {
-		_ = growth.index.build(&records, accountCount) // The current index has shown that the IDs are distinct.
+		_ = growth.index.build(records, accountCount) // The current index has shown that the IDs are distinct.
 		close(growth.built)
 	}()
 }
@@ -45,7 +47,7 @@ func (t *table) advanceGrowth(accountLimit int) {
 		return
 	}
 	larger := &t.growth.index
-	larger.appendDistinct(&t.keyedRecords, min(larger.accountCount+accountLimit, t.accountCount))
+	larger.appendDistinct(t.records, min(larger.accountCount+accountLimit, t.accountCount))
 	if larger.accountCount == t.accountCount {
 		t.index = *larger
 		t.growth = nil

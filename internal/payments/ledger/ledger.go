@@ -100,7 +100,7 @@ func (ledger *Ledger) Execute(request *application.Request, results application.
 func (ledger *Ledger) decodeSingle(data []byte, version int) (instruction *payment.Instruction, account, creditor lookup) {
 	instruction = &ledger.instruction
 	decodeUnderVersion(instruction, data, version)
-	return instruction, newLookup(instruction.Account), newLookup(instruction.Creditor)
+	return instruction, ledger.table.newLookup(instruction.Account), ledger.table.newLookup(instruction.Creditor)
 }
 
 // addAccount opens an account whose ID is not in the table, within the member's limit.
@@ -118,16 +118,16 @@ func (ledger *Ledger) addAccount(member int, id []byte) payment.Reason {
 	return payment.ReasonNone
 }
 
-// getOwnerFunc returns a function that gives the current owner of the accounts that were created for a member.
-func (ledger *Ledger) getOwnerFunc() func(member int) int {
+// getOwnerFunc returns a function that gives the owners of accounts as they are now.
+func (ledger *Ledger) getOwnerFunc() func(*record) int {
 	if ledger.state == nil {
-		return func(member int) int { return member }
+		return (*record).getOwner
 	}
 	return ledger.state.directory.getOwner
 }
 
 func (ledger *Ledger) readBalance(member int, l *lookup) payment.Result {
-	if ledger.getOwnerFunc()(l.owner) != member {
+	if ledger.getOwnerFunc()(l.record) != member {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
 	return payment.Result{Balance: ledger.table.getBalance(l.account)}
@@ -157,7 +157,7 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 			}
 			record := view.records.getRecord(account)
 			balance := decodeBalance(balances, offset) + reservedAmounts[uint32(account)]
-			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record.getOwner()), Balance: balance, Status: statuses.getStatus(account)}) {
+			if !yield(payment.Account{ID: string(record.getID()), Member: getOwner(record), Balance: balance, Status: statuses.getStatus(account)}) {
 				return
 			}
 		}

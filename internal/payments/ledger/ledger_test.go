@@ -76,6 +76,17 @@ func TestReasonsAndTheirOrder(t *testing.T) {
 	}
 }
 
+func TestCandidateWithAnotherIDIsNotTheAccount(t *testing.T) {
+	table := &newGeneratedLedger(t, 1, 2).table
+	for id, expected := range map[string]bool{getGeneratedID(1): true, "nobody": false} {
+		l := lookup{hash: table.index.hashID([]byte(id)), account: 0, record: table.records.getRecord(0)}
+		exists := table.resolveAccount([]byte(id), &l)
+		if exists != expected || exists && (l.account != 1 || string(l.record.getID()) != id) {
+			t.Errorf("%s: exists is %v with account %d, expected %v", id, exists, l.account, expected)
+		}
+	}
+}
+
 // model is a reference ledger on a map.
 type model map[string]*payment.Account
 

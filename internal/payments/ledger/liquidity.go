@@ -120,7 +120,7 @@ func (ledger *Ledger) moveLiquidity(member int, transfer *payment.Instruction, d
 	case !s.directory.members[member].IsAgent:
 		return 0, payment.ReasonNotAuthorized
 	}
-	if owner = s.directory.getOwner(target.owner); isFunding && s.directory.members[owner].IsRetired {
+	if owner = s.directory.getOwner(target.record); isFunding && s.directory.members[owner].IsRetired {
 		return 0, payment.ReasonAccountBlocked
 	}
 	totals := &s.day.members[owner]

@@ -24,7 +24,7 @@ func (ledger *Ledger) queryOwners(query []byte) []byte {
 	for index, id := range accountIDs {
 		owners[index] = payment.NoMember
 		if found, reason := ledger.findAccount(anyMember, []byte(id)); reason == payment.ReasonNone {
-			owners[index] = int32(ledger.state.directory.getOwner(found.owner))
+			owners[index] = int32(ledger.state.directory.getOwner(found.record))
 		}
 	}
 	return payment.EncodeOwners(owners)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"mirova.example/viewsync/payment"
@@ -17,6 +18,22 @@ const (
 type record [recordSize]byte
 
 func (r *record) getID() []byte { return r[1 : 1+r[0]] }
+
+// hasID compares an ID of the size of most IBANs as two overlapping halves, since a loop would end in a
+// mispredicted branch.
+func (r *record) hasID(id []byte) bool {
+	const halfSize = 16
+	own := r.getID()
+	if size := len(id); size == len(own) && size >= halfSize && size <= 2*halfSize {
+		return isHalfEqual(own, id) && isHalfEqual(own[size-halfSize:], id[size-halfSize:])
+	}
+	return bytes.Equal(own, id)
+}
+
+func isHalfEqual(a, b []byte) bool {
+	order := binary.LittleEndian
+	return (order.Uint64(a[8:16])^order.Uint64(b[8:16]))|(order.Uint64(a[:8])^order.Uint64(b[:8])) == 0
+}
 
 func (r *record) getOwner() int { return int(binary.LittleEndian.Uint16(r[ownerOffset:])) }
 

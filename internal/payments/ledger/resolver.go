@@ -28,7 +28,6 @@ type resolver struct {
 // addInstruction sets output, at the latest in the next resolveGroup. Its value is zero unless data is a payment that names no bank code.
 func (r *resolver) addInstruction(view *accountView, member int, data []byte, output *resolvedTransfer) {
 	instruction := &r.instructions[r.count]
-	instruction.MayOmitAccounts = len(view.directory.spellings) == 0 // Spellings are found by their text.
 	decodeUnderVersion(instruction, data, view.version)
 	isPayment := instruction.Kind == payment.KindTransfer && instruction.Purpose == payment.PurposePayment && !instruction.IsCancellation
 	if !isPayment || instruction.Version < versionState || instruction.Envelope.HidesAccount() {
@@ -44,29 +43,26 @@ func (r *resolver) addInstruction(view *accountView, member int, data []byte, ou
 }
 
 func (r *resolver) resolveGroup(view *accountView) {
-	// Reading an ID directly after unpacking it would wait for the stores.
+	// Hashing an ID directly after unpacking it would wait for the stores.
 	for index := range r.count {
-		instruction := &r.instructions[index]
-		debtor, creditor := accountKey(instruction.DebtorKey), accountKey(instruction.CreditorKey)
-		if instruction.DebtorKey.IsZero() {
-			debtor = newAccountKey(instruction.Account)
-			creditor = newAccountKey(instruction.Creditor)
-		}
-		r.lookups[2*index].setKey(debtor)
-		r.lookups[2*index+1].setKey(creditor)
+		r.lookups[2*index] = view.table.newLookup(r.instructions[index].Account)
+		r.lookups[2*index+1] = view.table.newLookup(r.instructions[index].Creditor)
 	}
-	r.addresses = view.table.prefetchAccounts(r.lookups[:2*r.count], r.addresses)
+	r.addresses = view.table.prefetchRecords(r.lookups[:2*r.count], r.addresses)
 	for index := range r.count {
 		view.directory.resolveTransfer(&view.table, r.members[index], &r.instructions[index], &r.lookups[2*index], &r.lookups[2*index+1], r.outputs[index])
 	}
 	r.count = 0
 }
 
-// clearPointers drops what up to instructionCount instructions have left: pointers into payloads.
+// clearPointers drops what up to instructionCount instructions have left: pointers into payloads, and into records that
+// Restore may replace.
 func (r *resolver) clearPointers(instructionCount int) {
-	for index := range min(instructionCount, prefetchGroupSize) {
+	count := min(instructionCount, prefetchGroupSize)
+	for index := range count {
 		r.instructions[index].Fields = payment.Fields{}
 	}
+	clear(r.lookups[:2*count])
 }
 
 // decodeUnderVersion gives instruction no Kind if data is malformed under the protocol version.

@@ -41,10 +41,10 @@ func (ledger *Ledger) Restore(source application.Source) error {
 
 	restored.index = ledger.table.index
 	if !hasRecordPrefix(restored.records, ledger.table.records) {
-		restored.index = newIndex()
+		restored.index = newIndex(restored.index.seed)
 	}
 	var restoredState *state
-	if err = restored.index.extend(&restored.keyedRecords, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {
+	if err = restored.index.extend(restored.records, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {
 		restoredState, err = readState(source, &restored, len(openedCounts))
 	}
 	// Locking earlier would deadlock with a source that reads from a snapshot.
@@ -98,11 +98,9 @@ func readHeader(source application.Source, memberCount int) (accountCount int, o
 // allocateTable returns a table without an index, whose pages are uninitialized and contiguous, which huge
 // pages require. The first sharedPageCount record pages are nil, since they are usually in memory already.
 func allocateTable(accountCount, sharedPageCount int) table {
-	allocated := table{accountCount: accountCount}
-	sharedPageCount = min(sharedPageCount, countPages(accountCount, recordsPerPage))
-	newCount := max(0, accountCount-sharedPageCount*recordsPerPage)
-	allocated.records = slices.AppendSeq(make(recordPages, sharedPageCount), slices.Chunk(memory.AllocateTable[byte](newCount*recordSize), recordsPerPage*recordSize))
-	allocated.keys = slices.AppendSeq(make([][]keyEntry, sharedPageCount), slices.Chunk(memory.AllocateTable[keyEntry](newCount), recordsPerPage))
+	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
+	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
+	allocated.records = slices.AppendSeq(allocated.records, slices.Chunk(records, recordsPerPage*recordSize))
 	lineCount := accountCount/balancesPerPage*linesPerPage + countPages(accountCount%balancesPerPage, balancesPerLine)
 	for lines := range slices.Chunk(memory.AllocateTable[balanceLine](lineCount), linesPerPage) {
 		balanceCount := countPageAccounts(accountCount, balancesPerPage, len(allocated.balances))
@@ -129,7 +127,7 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 	chunkIndex, current := getRecordChunkIndex(page), ledger.table.records
 	size := countPageAccounts(restored.accountCount, recordsPerPage, page) * recordSize
 	if source.IsChunkUnchanged(chunkIndex) && isRecordPageUnchanged(current, page, ledger.baselineAccountCount) && len(current[page]) == size {
-		restored.sharePage(&ledger.table.keyedRecords, page)
+		restored.records[page] = current[page]
 		return nil
 	}
 	chunk, err := readSizedChunk(restored.records[page], source, chunkIndex, size)
@@ -137,19 +135,15 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 		return err
 	}
 	if page < len(current) && bytes.Equal(chunk, current[page]) {
-		restored.sharePage(&ledger.table.keyedRecords, page)
+		restored.records[page] = current[page]
 		return nil
 	}
-	keys := slices.Grow(restored.keys[page][:0], size/recordSize)
 	for data := range slices.Chunk(chunk, recordSize) {
-		r := (*record)(data)
-		if r[0] == 0 || r[0] > payment.MaxAccountIDSize || r.getOwner() >= memberCount {
+		if r := (*record)(data); r[0] == 0 || r[0] > payment.MaxAccountIDSize || r.getOwner() >= memberCount {
 			return fmt.Errorf("invalid record with ID length %d and owner %d", r[0], r.getOwner())
 		}
-		keys = append(keys, newKeyEntry(r))
 	}
 	restored.records[page] = chunk
-	restored.keys[page] = keys
 	return nil
 }
 

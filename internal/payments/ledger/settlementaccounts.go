@@ -69,6 +69,6 @@ func (ledger *Ledger) findSettlementAccount(code []byte, l *lookup) (id []byte, 
 		id = ledger.table.records.getRecord(int(use.SettlementAccount)).getID()
 		owner = ledger.getAccountOwner(use.SettlementAccount)
 	}
-	*l = newLookup(id)
+	*l = ledger.table.newLookup(id)
 	return id, owner
 }

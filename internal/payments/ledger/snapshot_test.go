@@ -127,7 +127,7 @@ func TestRandomCapturesAndRestores(t *testing.T) {
 		requireEqualChunks(t, peekChunks(ledger), chunks)
 		for account := accountCount - 10; account < ledger.table.accountCount; account++ {
 			id := ledger.table.records.getRecord(account).getID()
-			if found := newLookup(id); !ledger.table.resolveAccount(id, &found) || found.account != account {
+			if found, exists := ledger.table.findAccount(id, ledger.table.index.hashID(id)); !exists || found != account {
 				t.Fatalf("step %d: account %d is not in the index", step, account)
 			}
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"hash/maphash"
 	"runtime"
 	"unsafe"
 
@@ -14,41 +15,43 @@ import (
 // pages that the garbage collector does not scan.
 type table struct {
 	accountCount int
-	keyedRecords
-	balances []*balancePage
-	index    index
+	records      recordPages
+	balances     []*balancePage
+	index        index
 	// growth is set while index is being replaced.
 	growth *indexGrowth
 	// sequence is the block that is being executed.
 	sequence uint64
 }
 
-func newTable() table { return table{index: newIndex()} }
+func newTable() table {
+	return table{index: newIndex(maphash.MakeSeed())}
+}
 
-// lookup is the search for one ID, which prefetchAccounts may begin and resolveAccount completes.
+func (t *table) findAccount(id []byte, hash uint64) (account int, exists bool) {
+	for slot := t.index.getFirstSlot(hash); ; slot = t.index.getNextSlot(slot) {
+		account, slot = t.index.findCandidate(hash, slot)
+		if account < 0 {
+			return 0, false
+		}
+		if t.records.getRecord(account).hasID(id) {
+			return account, true
+		}
+	}
+}
+
+// lookup is the search for one ID, which prefetchRecords begins and resolveAccount completes.
 type lookup struct {
-	key  accountKey
 	hash uint64
-	// account and owner, the member for which it was created, are valid once the search has succeeded.
-	account, owner int
-	isFound        bool
+	// account is the first one whose tag matches hash. record is nil if there is none.
+	account int
+	record  *record
 }
 
-func newLookup(id []byte) lookup {
-	var l lookup
-	l.setKey(newAccountKey(id))
-	return l
-}
+func (t *table) newLookup(id []byte) lookup { return lookup{hash: t.index.hashID(id)} }
 
-// setKey begins a new search.
-func (l *lookup) setKey(key accountKey) {
-	l.key = key
-	l.hash = key.computeHash()
-	l.isFound = false
-}
-
-// prefetchAccounts overlaps the cache misses of lookups, and completes most of them. It returns its buffer, addresses.
-func (t *table) prefetchAccounts(lookups []lookup, addresses []uintptr) []uintptr {
+// prefetchRecords starts loading the records that the hashes of lookups most likely name. It returns its buffer, addresses.
+func (t *table) prefetchRecords(lookups []lookup, addresses []uintptr) []uintptr {
 	addresses = addresses[:0]
 	for index := range lookups {
 		addresses = append(addresses, t.index.getSlotAddress(lookups[index].hash))
@@ -57,24 +60,13 @@ func (t *table) prefetchAccounts(lookups []lookup, addresses []uintptr) []uintpt
 	addresses = addresses[:0]
 	for index := range lookups {
 		l := &lookups[index]
-		l.account, _ = t.index.findCandidate(l.hash, t.index.getFirstSlot(l.hash))
-		if l.account < 0 {
-			continue
-		}
-		addresses = append(addresses, uintptr(unsafe.Pointer(t.getKeyEntry(l.account))))
-		if l.key.isHashed() {
-			address := uintptr(unsafe.Pointer(t.records.getRecord(l.account)))
+		if l.account, _ = t.index.findCandidate(l.hash, t.index.getFirstSlot(l.hash)); l.account >= 0 {
+			l.record = t.records.getRecord(l.account)
+			address := uintptr(unsafe.Pointer(l.record))
 			addresses = append(addresses, address, address+recordSize-1)
 		}
 	}
 	memory.Prefetch(addresses)
-	for index := range lookups {
-		if l := &lookups[index]; l.account >= 0 && !l.key.isHashed() {
-			entry := t.getKeyEntry(l.account)
-			l.owner = entry.getOwner()
-			l.isFound = entry.getKey() == l.key
-		}
-	}
 	return addresses
 }
 
@@ -90,30 +82,16 @@ func (t *table) prefetchBalances(transfers []resolvedTransfer, addresses []uintp
 	return addresses
 }
 
-// resolveAccount reports whether id exists, and if so sets l, its lookup, to its account. id is read only if its key is hashed.
+// resolveAccount reports whether id exists, and if so sets l to its account. It searches again only
+// if another ID has the same tag or the account was missing at the prefetch.
 func (t *table) resolveAccount(id []byte, l *lookup) (exists bool) {
-	return l.isFound || t.searchIndex(id, l)
-}
-
-func (t *table) searchIndex(id []byte, l *lookup) (exists bool) {
-	for slot := t.index.getFirstSlot(l.hash); ; slot = t.index.getNextSlot(slot) {
-		var account int
-		account, slot = t.index.findCandidate(l.hash, slot)
-		if account < 0 {
-			return false
-		}
-		if t.hasID(account, l.key, id) {
-			t.selectAccount(account, l)
-			return true
-		}
+	if l.record != nil && l.record.hasID(id) {
+		return true
 	}
-}
-
-// selectAccount ends the search of l with account.
-func (t *table) selectAccount(account int, l *lookup) {
-	l.account = account
-	l.owner = t.getKeyEntry(account).getOwner()
-	l.isFound = true
+	if l.account, exists = t.findAccount(id, l.hash); exists {
+		l.record = t.records.getRecord(l.account)
+	}
+	return exists
 }
 
 func (t *table) getBalance(account int) int64 {
@@ -141,14 +119,12 @@ func (t *table) transferBalance(debtor, creditor int, amount int64) payment.Reas
 func (t *table) appendAccount(id []byte, owner int, balance int64) {
 	if t.accountCount%recordsPerPage == 0 {
 		t.records = append(t.records, nil)
-		t.keys = append(t.keys, nil)
 	}
 	if t.accountCount%balancesPerPage == 0 {
 		t.balances = append(t.balances, &balancePage{})
 	}
-	page := len(t.records) - 1
-	t.records[page] = appendRecord(t.records[page], id, owner)
-	t.keys[page] = append(t.keys[page], newKeyEntry(t.records.getRecord(t.accountCount)))
+	records := &t.records[len(t.records)-1]
+	*records = appendRecord(*records, id, owner)
 	t.balances[len(t.balances)-1].appendBalance(balance, t.sequence)
 	t.accountCount++
 	t.indexLastAccount()

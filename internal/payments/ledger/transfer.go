@@ -39,7 +39,7 @@ func (d *directory) resolveTransfer(t *table, member int, transfer *payment.Inst
 	}
 	resolved.debtor = uint32(debtor.account)
 	resolved.creditor = uint32(creditor.account)
-	resolved.creditorMember = uint16(d.getOwner(creditor.owner))
+	resolved.creditorMember = uint16(d.getOwner(creditor.record))
 	resolved.memberReason = d.checkNamedMember(transfer, transfer.Creditor, creditor)
 }
 
@@ -59,9 +59,9 @@ func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instru
 		return creditorReason
 	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
 		return cmp.Or(debtorReason, creditorReason)
-	case d.getOwner(debtor.owner) != member:
+	case d.getOwner(debtor.record) != member:
 		return payment.ReasonNotAuthorized
-	case d.members[d.getOwner(creditor.owner)].IsRetired:
+	case d.members[d.getOwner(creditor.record)].IsRetired:
 		return payment.ReasonAccountBlocked
 	}
 	return payment.ReasonNone

@@ -20,11 +20,11 @@ func (ledger *Ledger) executeVersion1(member int, data []byte) payment.Result {
 		return payment.Result{Reason: payment.ReasonUnknownAccount}
 	case !isTransfer:
 		return ledger.readBalance(member, &account)
-	case account.owner != member:
+	case account.record.getOwner() != member:
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
 	if reason := table.transferBalance(account.account, creditor.account, instruction.Amount); reason != payment.ReasonNone {
 		return payment.Result{Reason: reason}
 	}
-	return payment.Result{CreditorMember: creditor.owner}
+	return payment.Result{CreditorMember: creditor.record.getOwner()}
 }

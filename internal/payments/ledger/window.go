@@ -51,7 +51,7 @@ func (ledger *Ledger) Prepare(requests []*application.Request) (finish func()) {
 	if s := ledger.state; s != nil {
 		t := &ledger.table
 		t.advanceGrowth(accountsPerWindow)
-		w.start(accountView{table{accountCount: t.accountCount, keyedRecords: t.keyedRecords, index: t.index}, s.directory, s.version}, requests)
+		w.start(accountView{table{accountCount: t.accountCount, records: t.records, index: t.index}, s.directory, s.version}, requests)
 	}
 	return w.finish
 }
