@@ -25,3 +25,16 @@ func TestOnlyTheShortestVarintIsDecoded(t *testing.T) {
 		require.Equal(t, size, expectedSize)
 	}
 }
+
+func TestTransferResultEqualsTheGeneralEncoding(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 7))
+	drawRarely := func(limit int) int { return max(0, random.IntN(8)-6) * random.IntN(limit) }
+	for range 10_000 {
+		result := Result{
+			Reason: Reason(drawRarely(10)), IsUnfenced: drawRarely(2) > 0, CreditorMember: random.IntN(200), Partition: Date(random.Uint32()),
+			Today: Date(drawRarely(1 << 16)), LastSequence: uint64(drawRarely(1000)), Links: [2]Link{Link(drawRarely(1000))},
+		}
+		result.Decided.Reservation.Sequence = uint64(drawRarely(1000))
+		require.Equal(t, string(AppendTransferResult(nil, &result)), string(AppendResult(nil, result)))
+	}
+}
