@@ -2,21 +2,13 @@ package commit
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
-)
-
-const (
-	// maxReplayedCheckpoints bounds the replay at start. A longer one means that snapshots were damaged,
-	// and a transfer from peers is then quicker.
-	maxReplayedCheckpoints = 4
-	// replayTaskWeight is the weight of the blocks that one task replays.
-	replayTaskWeight = 1 << 20
 )
 
 // LoadConfig describes the start of a pipeline.
@@ -37,9 +29,11 @@ type loader struct {
 	LoadConfig
 	notifyExecuted func(*protocol.FullBlock, protocol.BlockResults, []protocol.Reply, bool)
 
-	base            *protocol.Manifest
-	checkpointCount int
-	isAtEnd         bool
+	base *protocol.Manifest
+	// reader is nil before the replay. nextSpan is the last span that it has read.
+	reader   *logReader
+	nextSpan logSpan
+	isAtEnd  bool
 	// damage and writes are the output of the last task.
 	damage []error
 	writes []func(*storage.Store)
@@ -54,7 +48,7 @@ func (p *Pipeline) Load(config LoadConfig) {
 func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
 	p.runLoaderTask(l, task, func(tip *protocol.Manifest, state State) {
 		if !l.isAtEnd && !l.ShouldStopReplay() {
-			p.runLoadTask(l, l.replayBlocks)
+			p.runLoadTask(l, l.replaySpan)
 			return
 		}
 		p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
@@ -117,44 +111,43 @@ func (l *loader) loadSnapshot(machine *Machine) (err error) {
 	return nil
 }
 
-// replayBlocks applies the next stored blocks, up to the first that is missing or damaged.
-func (l *loader) replayBlocks(machine *Machine) error {
+// replaySpan applies the next span of the log, and reads the following one meanwhile. Only the reader uses the store,
+// and it ends with the task, so the order of I/O is deterministic.
+func (l *loader) replaySpan(machine *Machine) error {
 	l.damage, l.writes = nil, nil
-	for weight := 0; weight < replayTaskWeight; {
-		sequence := machine.Block().Sequence + 1
-		block, err := l.Store.ReadBlock(sequence)
-		if errors.Is(err, storage.ErrNotFound) || errors.Is(err, storage.ErrDamaged) || l.checkpointCount == maxReplayedCheckpoints {
-			l.isAtEnd = true
-			return nil
-		}
-		if err != nil {
-			return fmt.Errorf("replay block %d: %w", sequence, err)
-		}
-		if err := l.replayBlock(machine, block); err != nil {
+	if l.reader == nil {
+		l.reader = &logReader{store: l.Store, epochs: l.Epochs, nextSequence: machine.Block().Sequence + 1}
+		l.nextSpan = l.reader.readSpan()
+	}
+	span := l.nextSpan
+	l.isAtEnd = span.isLast
+	if !span.isLast {
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		reading.Go(func() { l.nextSpan = l.reader.readSpan() })
+	}
+	for _, stored := range span.blocks {
+		if err := l.replayBlock(machine, stored); err != nil {
 			return err
 		}
-		// The interval may differ by epoch. The block's epoch is unknown if its proof is damaged.
-		committee := cmp.Or(l.Epochs.GetCommittee(block.Block.Epoch), l.Epochs.Latest())
-		if weight += getQueueWeight(block.Block); committee.IsCheckpoint(block.Block) {
-			l.checkpointCount++
-		}
 	}
-	return nil
+	return span.err
 }
 
-// replayBlock applies block. It replaces results that are missing, or that a diverged process stored.
-func (l *loader) replayBlock(machine *Machine, block *protocol.FullBlock) error {
+// replayBlock applies stored. It replaces results that are missing, or that a diverged process stored.
+func (l *loader) replayBlock(machine *Machine, stored storedBlock) error {
+	block := stored.block
 	sequence := block.Block.Sequence
 	results, replies, err := machine.ApplyBlock(block)
 	if err != nil {
 		return fmt.Errorf("replay block %d: %w", sequence, err)
 	}
 	l.notifyExecuted(block, results, replies, false)
-	switch stored, err := l.Store.ReadResults(sequence); {
-	case errors.Is(err, storage.ErrPruned):
-	case err != nil:
+	switch {
+	case errors.Is(stored.resultsError, storage.ErrPruned):
+	case stored.resultsError != nil:
 		l.writes = append(l.writes, func(store *storage.Store) { store.AppendResults(sequence, results) })
-	case stored.PreviousChain != results.PreviousChain || !bytes.Equal(stored.Data, results.Data):
+	case stored.results.PreviousChain != results.PreviousChain || !bytes.Equal(stored.results.Data, results.Data):
 		l.writes = append(l.writes, func(store *storage.Store) { store.AppendHistory(block, results) })
 	}
 	return nil
@@ -164,10 +157,10 @@ func (l *loader) replayBlock(machine *Machine, block *protocol.FullBlock) error 
 // and calls done. The pipeline must not be paused. A snapshot that is installed meanwhile takes precedence.
 func (p *Pipeline) ReplayBlocks(store *storage.Store, blocks []*protocol.FullBlock, done func()) {
 	p.phase = phaseReplaying
-	l := &loader{LoadConfig: LoadConfig{Store: store}, notifyExecuted: p.config.OnExecuted}
+	l := &loader{notifyExecuted: p.config.OnExecuted}
 	p.runLoaderTask(l, func(machine *Machine) error {
 		for _, block := range blocks {
-			if err := l.replayBlock(machine, block); err != nil {
+			if err := l.replayBlock(machine, readStoredResults(store, block)); err != nil {
 				return err
 			}
 		}
