@@ -24,7 +24,7 @@ func newAccountsCommand() *cobra.Command {
 	block.Flags().BoolVar(&onlyDebits, "only-debits", false, "refuse debits and accept credits")
 	block.Flags().BoolVar(&onlyCredits, "only-credits", false, "refuse credits and accept debits")
 	block.MarkFlagsMutuallyExclusive("only-debits", "only-credits")
-	return newCommandGroup("accounts", "Open, show, block, unblock or close one of the member's accounts", block,
+	return newCommandGroup("accounts", "Open, load, show, block, unblock or close the member's accounts", block, newAccountsLoadCommand(),
 		newAccountCommand("open", "Open an account with a zero balance", api.NewAccountOpening),
 		newAccountCommand("show", "Print the balance and status of an account", api.NewAccountRead),
 		newAccountCommand("unblock", "Accept the debits and credits of an account again", newStatusChangeBuilder(payment.AccountOpen)),

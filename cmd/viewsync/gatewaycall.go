@@ -49,17 +49,22 @@ func (o *callOptions) addFlags(command *cobra.Command) *cobra.Command {
 
 // sendRequest retries request until the timeout of the command.
 func (o *callOptions) sendRequest(ctx context.Context, request *api.Request) error {
-	if o.timeout <= 0 {
-		return fmt.Errorf("--timeout is %v, expected a positive duration", o.timeout)
-	}
 	_, gateway, err := o.openGateway()
 	if err != nil {
 		return err
 	}
 	defer gateway.Close()
+	return o.sendToGateway(ctx, gateway, request)
+}
+
+// sendToGateway is sendRequest for an open gateway.
+func (o *callOptions) sendToGateway(ctx context.Context, gateway *api.Client, request *api.Request) error {
+	if o.timeout <= 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", o.timeout)
+	}
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
-	err = gateway.SendWithRetries(ctx, request)
+	err := gateway.SendWithRetries(ctx, request)
 	if err != nil && api.IsRetryable(err) {
 		return fmt.Errorf("no answer; running the command again is safe: %w", err)
 	}

@@ -21,7 +21,8 @@ func TestNoCommandSucceedsOnTheNoticeOfAProxy(t *testing.T) {
 	t.Cleanup(proxy.Close)
 	path := writeTemporaryFile(t, formatPaymentFile("p"))
 	for _, line := range []string{
-		"accounts block a", "accounts open a", "accounts show a", "day current", "day get 2027-01-08", "receipt get p", "receipt get --position 5-0",
+		"accounts block a", "accounts open a", "accounts show a", "accounts load " + writeTemporaryFile(t, "account\na\n"),
+		"day current", "day get 2027-01-08", "receipt get p", "receipt get --position 5-0",
 		"liquidity fund --id p a 1.00", "return --id r --original-id p 1.00", "submit " + path,
 	} {
 		arguments := append(strings.Fields(line), "--dir", config.GetReplicaPath(root, 0), "--gateway", proxy.URL, "--timeout", "1s")

@@ -44,6 +44,7 @@ func listScopedCalls(scope string, position api.Position, closedDate payment.Dat
 		{"GET /v1/days/{date}", api.GetDayPath(closedDate), nil, "read-all"},
 		{"POST /v1/accounts", "/v1/accounts", api.AccountRequest{Account: "new-" + scope}, "administer"},
 		{"POST /v1/accounts", "/v1/accounts", api.AccountRequest{Account: getAccountID(0)}, "administer"},
+		{"POST /v1/account-batches", api.AccountBatchesPath, api.AccountBatch{Accounts: []string{"batch-" + scope, getAccountID(0)}}, "administer"},
 		{"PUT /v1/accounts/{account}/status", api.GetAccountStatusPath(getAccountID(0)), api.AccountStatusRequest{Status: "open"}, "administer"},
 		{"PUT /v1/acceptance", api.AcceptancePath, api.Acceptance{Mode: "automatic"}, "administer"},
 		{"POST /v1/decisions", api.DecisionsPath, api.Decisions{Decisions: []api.Decision{api.NewDecision(position, true, "")}}, "pay"},

@@ -18,6 +18,7 @@ import (
 // openFailures explains the reasons for which the ledger does not open an account.
 var openFailures = map[payment.Reason]string{
 	payment.ReasonAccountExists:    "another member owns an account with this ID",
+	payment.ReasonAccountClosed:    "the ID belongs to a closed account",
 	payment.ReasonAccountLimit:     "the member may open no more accounts; the motion account-quota raises its quota",
 	payment.ReasonInvalidIBAN:      "the IBAN has wrong check digits",
 	payment.ReasonBankCodeNotOwned: "the bank code of the IBAN is not assigned to this member",
@@ -44,19 +45,30 @@ func (s *Server) openAccount(ctx context.Context, x *exchange) error {
 	}
 	opened, openError := payment.DecodeResult(outcomes[0].Record.Result)
 	balance, readError := payment.DecodeResult(outcomes[1].Record.Result)
-	switch err := errors.Join(openError, readError); {
-	case err != nil:
+	if err := errors.Join(openError, readError); err != nil {
 		return err
-	case opened.Reason == payment.ReasonNone:
-		writeBody(x.writer, http.StatusCreated, s.describeAccount(x, body.Account, balance, outcomes[1].Record))
-	case balance.AccountStatus == payment.AccountClosed:
-		return newError(http.StatusConflict, payment.ReasonAccountClosed.String(), "the ID belongs to a closed account")
-	case balance.Reason == payment.ReasonNone:
-		writeBody(x.writer, http.StatusOK, s.describeAccount(x, body.Account, balance, outcomes[1].Record))
-	default:
-		return newError(http.StatusConflict, opened.Reason.String(), openFailures[opened.Reason])
 	}
+	status := http.StatusCreated
+	if opened.Reason != payment.ReasonNone {
+		status = http.StatusOK
+		if reason := explainRefusedOpening(opened.Reason, &balance); reason != payment.ReasonNone {
+			return newError(http.StatusConflict, reason.String(), openFailures[reason])
+		}
+	}
+	writeBody(x.writer, status, s.describeAccount(x, body.Account, balance, outcomes[1].Record))
 	return nil
+}
+
+// explainRefusedOpening takes the reason of an opening and a later read of that account. It returns ReasonNone if the member
+// already owns the account.
+func explainRefusedOpening(reason payment.Reason, balance *payment.Result) payment.Reason {
+	switch {
+	case balance.AccountStatus == payment.AccountClosed:
+		return payment.ReasonAccountClosed
+	case balance.Reason == payment.ReasonNone:
+		return payment.ReasonNone
+	}
+	return reason
 }
 
 // getAccount orders a read, which therefore follows every payment that was saved before the request.

@@ -293,6 +293,52 @@ paths:
               schema: {$ref: "#/components/schemas/Account"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/account-batches:
+    post:
+      operationId: openAccountBatch
+      x-scope: administer
+      summary: Open many accounts with a zero balance
+      description: |
+        One invalid ID refuses the whole batch. Each account then has its own outcome, with the reasons of
+        openAccount. A retry is safe, and reports the accounts of an earlier attempt as existing.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [accounts]
+              properties:
+                accounts:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  items: {$ref: "#/components/schemas/AccountID"}
+      responses:
+        "200":
+          description: The outcome of each account, in order.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes]
+                properties:
+                  outcomes:
+                    type: array
+                    items:
+                      type: object
+                      required: [account, status]
+                      properties:
+                        account: {$ref: "#/components/schemas/AccountID"}
+                        status: {type: string, enum: [opened, existing, refused]}
+                        reason: {type: string}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}:
     get:
       operationId: getAccount

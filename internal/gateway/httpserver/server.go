@@ -190,6 +190,7 @@ func (s *Server) listRoutes() []route {
 		{pattern: "GET /v1/payments/{id}/receipt", scope: access.ScopeReadOwn, serveAtPayer: s.getReceipt, parameters: fence},
 		{pattern: "GET /v1/receipts/{position}", scope: access.ScopeReadOwn, serve: s.getReceiptAt},
 		{pattern: "POST /v1/accounts", scope: access.ScopeAdminister, serveAtPayer: s.openAccount},
+		{pattern: "POST " + api.AccountBatchesPath, scope: access.ScopeAdminister, serveAtPayer: s.openAccountBatch, isBatch: true},
 		{pattern: "GET /v1/accounts/{account}", scope: access.ScopeReadOwn, serveAtPayer: s.getAccount},
 		{pattern: "PUT /v1/accounts/{account}/status", scope: access.ScopeAdminister, serveAtPayer: s.setAccountStatus},
 		{pattern: "POST " + api.LiquidityPath, scope: access.ScopeLiquidity, serveAtPayer: s.moveLiquidity, parameters: fence},

@@ -36,6 +36,9 @@ func isOneAmount(text string, options paymentfile.Options) bool {
 // read as one amount. The count of fields does not show that if the row leaves out empty fields at its end.
 func (h *header) newSplitAmountCheck(columns []column, options paymentfile.Options) func(fields []string, rawRow []byte, line int) error {
 	columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.hasCurrency })
+	if columnIndex < 0 {
+		return func([]string, []byte, int) error { return nil }
+	}
 	amountIndex := h.fieldIndexes[columnIndex]
 	return func(fields []string, rawRow []byte, line int) error {
 		if h.separator != ',' || amountIndex+1 >= len(fields) || !amountTailPattern.MatchString(fields[amountIndex+1]) ||

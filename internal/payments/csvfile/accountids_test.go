@@ -1,0 +1,25 @@
+package csvfile
+
+import (
+	"strings"
+	"testing"
+
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+func FuzzReadAccountIDs(f *testing.F) {
+	for _, text := range []string{"account\na\nde89 3704 0044 0532 0130 00", "Title\nIBAN;currency\n1.2E+11;EUR\n", "account,\n\"a\nb\",\n", "account\n12,50\n"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		accountIDs, err := ReadAccountIDs(strings.NewReader(text), AccountOptions{Currency: payment.Currency{Code: "EUR", Exponent: 2}})
+		if err != nil {
+			requireErrorPrefix(t, err, "line ")
+			return
+		}
+		for _, accountID := range accountIDs {
+			require.NoError(t, payment.ValidateAccountID(accountID))
+		}
+	})
+}
