@@ -69,7 +69,7 @@ refusal under overload is an answer.`,
 	flags.BoolVar(&options.SeparateConnections, "separate-connections", false, "give every session its own connections, not only every member")
 	flags.IntVar(&options.Session.WindowSize, "window-size", 0, "bytes in flight per session (default: the client's own, or 524288 with --rate 0)")
 	flags.IntVar(&options.Session.QueueSize, "queue-size", options.Session.QueueSize, "unfinished bytes per session from which requests are refused")
-	flags.DurationVar(&options.Session.SendInterval, "send-interval", 0, "least time between two writes of a session (default: 0.1 ms per replica, at most 3 ms)")
+	flags.DurationVar(&options.Session.SendInterval, "send-interval", 0, "least time between two writes of a session (default: the schedule of its origin)")
 	flags.BoolVar(&options.Session.SubscribeToAll, "subscribe-to-all", false, "take replies from every replica, not only from the fastest")
 	flags.DurationVar(&options.OpenTimeout, "open-timeout", options.OpenTimeout, "how long to wait for the sessions to open")
 	flags.DurationVar(&options.DrainTimeout, "drain-timeout", options.DrainTimeout, "how long to wait for a further answer at the end")

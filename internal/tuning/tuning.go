@@ -19,8 +19,8 @@ type Tuning struct {
 	// delays commits; turn them on for thin links within one site. See journal/certificate-routing.md.
 	CertificateGroupSize int
 	RelayedBlockInterval time.Duration
-	// PacingPercent lengthens both intervals to this share of the time that commits spend in queues.
-	// 0 fixes them, which loses throughput once the CPUs are busy; see journal/pacing.md.
+	// PacingPercent lengthens the block interval to this share of the time that commits spend in queues, and of the cost of
+	// the origins in a block. 0 fixes it, which loses throughput once the CPUs are busy; see journal/pacing.md.
 	PacingPercent int
 	// PipelineDepth is the number of blocks that a leader keeps in flight, at most MaxPipelineDepth.
 	PipelineDepth int
