@@ -49,6 +49,7 @@ func (ledger *Ledger) executeDecision(request *application.Request, index int) p
 	if reserved == nil {
 		return payment.Result{Reason: payment.ReasonNotReserved}
 	}
+	ledger.addresses = ledger.table.prefetchBalances([]resolvedTransfer{{isResolved: true, debtor: reserved.debtor, creditor: reserved.creditor}}, ledger.addresses)
 	outcome := reservationOutcome{
 		execution: payment.Execution{Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano()},
 		day:       s.calendar.Today,
@@ -73,13 +74,13 @@ func (ledger *Ledger) executeDecision(request *application.Request, index int) p
 		Decided: payment.Decided{Reservation: decision.Reservation, Payer: uint16(payer), ReasonCode: outcome.reasonCode},
 	}
 	s.linkParticipants(request.Sequence, payer, &result)
+	s.reservations.removeIncoming(payer, decision.Reservation, reserved)
 	if outcome.reason == payment.ReasonNone {
 		ledger.table.addBalance(int(reserved.creditor), reserved.amount)
 		s.day.addPayment(payer, int(reserved.payee), reserved.amount)
 	} else {
 		ledger.table.addBalance(int(reserved.debtor), reserved.amount)
 	}
-	s.reservations.removeIncoming(payer, decision.Reservation, reserved)
 	own := s.reservations.getMember(payer)
 	if hasPayerLeft {
 		own.outgoing.removeValue(decision.Reservation)
@@ -147,7 +148,7 @@ func (s *state) readPosition(member int) payment.Result {
 		OutgoingCount: uint32(own.outgoing.getLength() - own.decided.getLength()), DecidedCount: uint32(own.decided.getLength()), Mode: own.mode,
 	}
 	if position.IncomingCount > 0 {
-		position.OldestIncomingSequence = own.incoming.entries[0].sequence
+		position.OldestIncomingSequence = own.incoming.keys[0].sequence
 	}
 	return payment.Result{Today: s.calendar.Today, Balance: totals.Closing, ReservedAmount: own.outgoingAmount, Position: position}
 }

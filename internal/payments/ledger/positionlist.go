@@ -2,85 +2,100 @@ package ledger
 
 import (
 	"iter"
-	"slices"
 	"sort"
 
 	"mirova.example/viewsync/payment"
 )
 
 // positionList maps positions to values, in order of position. Removed entries stay until they are the majority, but the
-// first entry is never a removed one.
+// first entry is never a removed one. The keys have a slice of their own, so that a search reads few cache lines.
 type positionList[T any] struct {
-	entries      []positionEntry[T]
+	keys         []positionKey
+	values       []T
 	removedCount int
+	// foundIndex is the result of the latest search, which the removal of the same position need not repeat.
+	foundIndex int
 }
 
-type positionEntry[T any] struct {
+type positionKey struct {
 	sequence  uint64
 	index     uint32
 	isRemoved bool
-	value     T
 }
 
-func (e *positionEntry[T]) getPosition() payment.Position {
-	return payment.Position{Sequence: e.sequence, Index: e.index}
+func (k *positionKey) getPosition() payment.Position {
+	return payment.Position{Sequence: k.sequence, Index: k.index}
 }
 
-func (l *positionList[T]) getLength() int { return len(l.entries) - l.removedCount }
+func (k *positionKey) precedes(position payment.Position) bool {
+	return k.sequence < position.Sequence || k.sequence == position.Sequence && k.index < position.Index
+}
 
-// appendValue needs a position after every earlier one, or a later sortEntries.
+func (l *positionList[T]) getLength() int { return len(l.keys) - l.removedCount }
+
+// appendValue needs a position after every earlier one, or a later sort.Sort of the list.
 func (l *positionList[T]) appendValue(position payment.Position, value T) {
-	l.entries = append(l.entries, positionEntry[T]{sequence: position.Sequence, index: position.Index, value: value})
+	l.keys = append(l.keys, positionKey{sequence: position.Sequence, index: position.Index})
+	l.values = append(l.values, value)
 }
 
-func (l *positionList[T]) sortEntries() {
-	slices.SortFunc(l.entries, func(a, b positionEntry[T]) int { return a.getPosition().Compare(b.getPosition()) })
+// Len implements sort.Interface.
+func (l *positionList[T]) Len() int { return len(l.keys) }
+
+// Less implements sort.Interface.
+func (l *positionList[T]) Less(first, second int) bool {
+	return l.keys[first].precedes(l.keys[second].getPosition())
+}
+
+// Swap implements sort.Interface.
+func (l *positionList[T]) Swap(first, second int) {
+	l.keys[first], l.keys[second] = l.keys[second], l.keys[first]
+	l.values[first], l.values[second] = l.values[second], l.values[first]
 }
 
 // searchPosition returns the index of the first entry that is not before position.
 func (l *positionList[T]) searchPosition(position payment.Position) int {
-	return sort.Search(len(l.entries), func(index int) bool {
-		entry := &l.entries[index]
-		return entry.sequence > position.Sequence || entry.sequence == position.Sequence && entry.index >= position.Index
-	})
-}
-
-func (l *positionList[T]) findEntry(position payment.Position) *positionEntry[T] {
-	index := l.searchPosition(position)
-	if index == len(l.entries) || l.entries[index].isRemoved || l.entries[index].getPosition() != position {
-		return nil
+	if l.foundIndex < len(l.keys) && l.keys[l.foundIndex].getPosition() == position {
+		return l.foundIndex
 	}
-	return &l.entries[index]
+	l.foundIndex = sort.Search(len(l.keys), func(index int) bool { return !l.keys[index].precedes(position) })
+	return l.foundIndex
 }
 
 // findValue returns nil if position has no value. The result is valid until the list changes.
 func (l *positionList[T]) findValue(position payment.Position) *T {
-	if entry := l.findEntry(position); entry != nil {
-		return &entry.value
+	index := l.searchPosition(position)
+	if index == len(l.keys) || l.keys[index] != (positionKey{sequence: position.Sequence, index: position.Index}) {
+		return nil
 	}
-	return nil
+	return &l.values[index]
 }
 
 // removeValue needs a position that has a value.
 func (l *positionList[T]) removeValue(position payment.Position) {
-	l.findEntry(position).isRemoved = true
+	l.keys[l.searchPosition(position)].isRemoved = true
 	l.removedCount++
-	for len(l.entries) > 0 && l.entries[0].isRemoved {
-		l.entries = l.entries[1:]
+	for len(l.keys) > 0 && l.keys[0].isRemoved {
+		l.keys = l.keys[1:]
+		l.values = l.values[1:]
 		l.removedCount--
 	}
-	if 2*l.removedCount > len(l.entries) {
-		l.entries = slices.DeleteFunc(l.entries, func(entry positionEntry[T]) bool { return entry.isRemoved })
-		l.removedCount = 0
+	if 2*l.removedCount <= len(l.keys) {
+		return
 	}
+	remaining := positionList[T]{keys: l.keys[:0], values: l.values[:0]}
+	for position, value := range l.listValues(payment.Position{}) {
+		remaining.appendValue(position, *value)
+	}
+	*l = remaining
 }
 
 // listValues iterates from position first on. The list must not change meanwhile.
 func (l *positionList[T]) listValues(first payment.Position) iter.Seq2[payment.Position, *T] {
 	return func(yield func(payment.Position, *T) bool) {
-		for index := l.searchPosition(first); index < len(l.entries); index++ {
-			entry := &l.entries[index]
-			if !entry.isRemoved && !yield(entry.getPosition(), &entry.value) {
+		for index := l.searchPosition(first); index < len(l.keys); index++ {
+			key := &l.keys[index]
+			if !key.isRemoved && !yield(key.getPosition(), &l.values[index]) {
 				return
 			}
 		}

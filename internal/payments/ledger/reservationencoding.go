@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sort"
 
 	"mirova.example/viewsync/payment"
 )
@@ -99,12 +101,16 @@ func (d *stateDecoder) decodeReservation() (payment.Position, reservation) {
 }
 
 func (d *stateDecoder) decodeReservations(t *reservationTable, memberCount, accountCount int) {
+	maxCount := len(d.data) / encodedReservationSize
+	t.accountAmounts = make(map[uint32]int64, min(maxCount, sharedReservationLimit))
 	var ownerCount uint32
 	for d.decodeValue(&ownerCount); ownerCount > 0 && d.err == nil; ownerCount-- {
 		var owner encodedReservationOwner
 		d.decodeValue(&owner)
 		d.requireBelow("payer", int(owner.Member), memberCount)
-		t.getMember(int(owner.Member)).mode = owner.Mode
+		own := t.getMember(int(owner.Member))
+		own.mode = owner.Mode
+		own.outgoing.values = slices.Grow(own.outgoing.values, min(int(owner.ReservationCount), maxCount))
 		for range owner.ReservationCount {
 			position, decoded := d.decodeReservation()
 			d.requireBelow("payee", int(decoded.payee), memberCount)
@@ -115,10 +121,11 @@ func (d *stateDecoder) decodeReservations(t *reservationTable, memberCount, acco
 			t.addReservation(int(owner.Member), position, &decoded)
 		}
 	}
-	for _, own := range t.members {
-		if own != nil {
-			own.decided.sortEntries()
-			own.incoming.sortEntries()
+	_ = runTasks(len(t.members), func(member int) error {
+		if own := t.members[member]; own != nil {
+			sort.Sort(&own.decided)
+			sort.Sort(&own.incoming)
 		}
-	}
+		return nil
+	})
 }

@@ -91,7 +91,11 @@ func BenchmarkCostPerWeight(b *testing.B) {
 				return float64(time.Since(began)) / float64(weight)
 			}
 			var transferCosts []float64
-			for _, measured := range slices.Concat(listInstructionLoads(), listSessionLoads(), listGovernanceLoads(), listQueryLoads()) {
+			loads := slices.Concat(listInstructionLoads(), listSessionLoads(), listGovernanceLoads(), listQueryLoads())
+			if version >= payment.AcceptanceVersion {
+				loads = append(loads, listAcceptanceLoads()...)
+			}
+			for _, measured := range loads {
 				b.Run(measured.name, func(b *testing.B) {
 					d.TB = b
 					var costs []float64
