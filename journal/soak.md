@@ -156,3 +156,16 @@ An earlier build had passed `--duration 25m --rounds 16 --rate 40000` on disk, w
 | outbox-rebuild, s | **0.41** 0.371 - 0.642 0.598 0.607 - 0.636 0.528 0.532 | not compared |
 | all-gateways-lost, s | **-** 0.82 0.688 0.731 - 0.854 1.51 0.566 - 1.03 | not compared |
 | checkpoint-disk, MB | 8086 16938 25163 33265 **35683** 35123 35968 34830 35951 35019 | flat |
+
+## The disk sizes of a short run
+
+`--duration 6m --rounds 10 --rate 20000` on four shared cores matched 7.2 million payments without a violation. It failed on latencies and rejoin times, with
+tests running on the same cores, and again on three disk sizes. None of the three is a leak. The run ends before a fixed allowance has filled:
+
+| Measure, MB | Each tenth | Allowance |
+|---|---|---|
+| Replica | 202 318 410 511 578 579 579 580 580 580 | The log's 0.5 GiB fills in the fifth tenth, and the baseline is the first |
+| Archive | 0 37 74 111 148 224 262 300 338 377 | The test deletes nothing of the newest 1 GiB |
+| Gateway | 65 206 375 507 579 643 706 775 839 889 | The growth falls from 165 to 65 MB a tenth when the window is full. That is what the statement index takes for 720,000 payments. Each of its two partitions keeps 64 MiB before the window and deletes whole segments of up to 256 MiB |
+
+The gateway's figure is arithmetic: the run deletes its directories, so they were not measured apart. All three were flat in the default hour. The verdicts are unchanged.
