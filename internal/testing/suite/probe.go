@@ -151,7 +151,7 @@ func (r *runner) probeCluster(ctx context.Context, cluster *localcluster.Cluster
 		if sample.Err != nil {
 			return nil, sample.Err
 		}
-		probe.ViewChanges, probe.BlockCount = max(probe.ViewChanges, int(sample.View-initial.View)), max(probe.BlockCount, sample.LastCommitted)
+		probe.ViewChanges, probe.BlockCount = max(probe.ViewChanges, int(sample.View-initial.View)), max(probe.BlockCount, sample.LastCommitted-initial.LastCommitted)
 	}
 	r.result.Probes = append(r.result.Probes, probe)
 	fmt.Fprintf(r.Progress, "rate %d, request size %d: %d saved/s, p50 %.1f ms, p99 %.1f ms, %.1f + %.1f cores, %d blocks, %.0f MB written, %.0f MB resident\n",
@@ -211,8 +211,9 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	if err != nil {
 		return err
 	}
+	connectErr := generator.OpenConnections(ctx, p.Rate)
 	sentBefore, err := readSentBytes(ctx, cluster)
-	if err != nil {
+	if err := errors.Join(connectErr, err); err != nil {
 		_, finishErr := generator.Finish(ctx)
 		return errors.Join(err, finishErr)
 	}

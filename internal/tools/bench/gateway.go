@@ -131,7 +131,7 @@ func (s *gatewaySender) trySend(transfers []payment.Transfer, onAnswer func(answ
 		return client.ErrQueueFull
 	}
 	if s.workerCount.Add(1) <= min(callCount, s.getConnectionLimit()) && !s.usesPaymentStream {
-		s.workers.Go(s.runWorker)
+		s.workers.Go(func() { s.runWorker(s.newConnection()) })
 	} else {
 		s.workerCount.Add(-1)
 	}
@@ -139,8 +139,7 @@ func (s *gatewaySender) trySend(transfers []payment.Transfer, onAnswer func(answ
 	return nil
 }
 
-func (s *gatewaySender) runWorker() {
-	connection := &gatewayConnection{endpoint: s.client.GetEndpoint(), fencingToken: &s.fencingToken}
+func (s *gatewaySender) runWorker(connection *gatewayConnection) {
 	defer connection.closeSocket()
 	var requestBody []byte
 	var outcomes []checkedOutcome

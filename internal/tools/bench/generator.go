@@ -52,7 +52,10 @@ func Run(ctx context.Context, options Options, load Load) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	offerErr := g.Offer(ctx, load)
+	offerErr := g.OpenConnections(ctx, load.Rate)
+	if offerErr == nil {
+		offerErr = g.Offer(ctx, load)
+	}
 	result, err := g.Finish(context.WithoutCancel(ctx))
 	return result, errors.Join(offerErr, err)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/tools/history"
 )
 
@@ -73,6 +74,12 @@ func NewOptions(directory string) Options {
 		Session:     client.SessionOptions{WindowSize: FixedWindowSize, QueueSize: 8 << 20},
 		OpenTimeout: 30 * time.Second, DrainTimeout: 30 * time.Second,
 	}
+}
+
+// getWindowRequestCount returns the number of requests that a session keeps in flight in a closed loop.
+func (o *Options) getWindowRequestCount() int {
+	typical := protocol.Request{InstructionCount: uint16(o.RequestSize), Payload: make([]byte, o.RequestSize*instructionCapacity)}
+	return max(1, o.Session.WindowSize/typical.Weight())
 }
 
 func (o *Options) validate() error {

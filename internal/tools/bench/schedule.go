@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"mirova.example/viewsync/internal/protocol"
 )
 
 const (
@@ -131,11 +129,9 @@ func (w *worker) runClosedLoop(ctx context.Context) error {
 		ctx, cancel = context.WithDeadline(ctx, w.startTime.Add(w.load.Duration))
 		defer cancel()
 	}
-	options := &w.generator.options
-	typical := protocol.Request{InstructionCount: uint16(options.RequestSize), Payload: make([]byte, options.RequestSize*instructionCapacity)}
 	windows := make(map[*stream]chan struct{})
 	for _, s := range w.streams {
-		windows[s] = make(chan struct{}, max(1, options.Session.WindowSize/typical.Weight()))
+		windows[s] = make(chan struct{}, w.generator.options.getWindowRequestCount())
 	}
 	for w.waitUntil(ctx, w.startTime) {
 		s := w.drawStream()
