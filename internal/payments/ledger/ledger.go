@@ -79,7 +79,7 @@ func (ledger *Ledger) Execute(request *application.Request, results application.
 	ledger.state.advanceCalendar(&request.Context)
 	offset, isPrepared := ledger.window.findRequest(request)
 	if !isPrepared {
-		defer ledger.Prepare([]*application.Request{request})()
+		defer ledger.startWindow([]*application.Request{request})()
 	}
 	for index := 0; index < len(request.Instructions); {
 		transfers := ledger.window.awaitTransfers(offset+index, len(request.Instructions)-index)

@@ -47,6 +47,13 @@ type resolveTask struct {
 
 // Prepare implements application.Preparer.
 func (ledger *Ledger) Prepare(requests []*application.Request) (finish func()) {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	return ledger.startWindow(requests)
+}
+
+// startWindow requires ledger.mutex.
+func (ledger *Ledger) startWindow(requests []*application.Request) (finish func()) {
 	w := &ledger.window
 	if s := ledger.state; s != nil {
 		t := &ledger.table
