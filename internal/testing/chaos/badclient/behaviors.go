@@ -152,6 +152,9 @@ func readReply(connection *link.Connection, digest protocol.Hash) (protocol.Repl
 		if err != nil {
 			return protocol.Reply{}, err
 		}
+		if _, isSchedule := message.(*clientapi.Schedule); isSchedule {
+			continue
+		}
 		replies, isReplies := message.(*clientapi.Replies)
 		if !isReplies {
 			return protocol.Reply{}, fmt.Errorf("received %T, expected a reply", message)
