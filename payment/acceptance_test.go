@@ -26,7 +26,7 @@ func TestHiddenAccountsReturnOnlyUnderTheirBankCodes(t *testing.T) {
 	require.NoError(t, err)
 	sealed, plaintext := hideAccounts(t, plain)
 	require.Equal(t, bytes.Contains(sealed, []byte("0532")), false)
-	require.Equal(t, payment.CompareContent(plain, sealed, payment.NoKeys{}), payment.ContentUnknown)
+	require.Equal(t, payment.CompareContent(plain, sealed), payment.ContentUnknown)
 
 	var instruction payment.Instruction
 	require.NoError(t, instruction.Decode(sealed))

@@ -148,8 +148,10 @@ func TestEveryLayoutOfATransferHasTheSameContent(t *testing.T) {
 		transfer.Reference += "!"
 		other := encodeTransfer(t, transfer)
 		for _, stored := range [][]byte{compact, sealWithNullCipher(t, encoded), sealWithNullCipher(t, cancellation)} {
-			require.Equal(t, CompareContent(stored, encoded, nullCipher{}), ContentEqual)
-			require.Equal(t, CompareContent(stored, other, nullCipher{}), ContentDiffers)
+			opened, err := OpenTransfer(stored, nullCipher{})
+			require.NoError(t, err)
+			require.Equal(t, CompareContent(opened, encoded), ContentEqual)
+			require.Equal(t, CompareContent(opened, other), ContentDiffers)
 			for range 20 {
 				mutated := bytes.Clone(stored)
 				mutated[random.IntN(len(mutated))] ^= byte(random.IntN(256))
@@ -164,9 +166,9 @@ func TestEveryLayoutOfATransferHasTheSameContent(t *testing.T) {
 func TestSealedEnvelopeHidesOnlyThePrivateFields(t *testing.T) {
 	sealed, changed := sealWithNullCipher(t, encodeTransfer(t, fullTransfer)), fullTransfer
 	changed.Reference = "other"
-	require.Equal(t, CompareContent(sealed, encodeTransfer(t, changed), NoKeys{}), ContentUnknown)
+	require.Equal(t, CompareContent(sealed, encodeTransfer(t, changed)), ContentUnknown)
 	changed.Amount++
-	require.Equal(t, CompareContent(sealed, encodeTransfer(t, changed), NoKeys{}), ContentDiffers)
+	require.Equal(t, CompareContent(sealed, encodeTransfer(t, changed)), ContentDiffers)
 }
 
 func TestInvalidDeadlinesAndDetailsAreRefusedByName(t *testing.T) {

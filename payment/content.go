@@ -12,43 +12,55 @@ type Comparison uint8
 const (
 	ContentDiffers Comparison = iota
 	ContentEqual
-	// ContentUnknown means that the public fields are equal, and that an envelope could not be opened.
+	// ContentUnknown means that the public fields are equal, and that an envelope hides the others.
 	ContentUnknown
 )
 
 var instructionPool = sync.Pool{New: func() any { return new(Instruction) }}
 
-// HasSameContent reports whether CompareContent finds two transfers equal without opening an envelope.
-func HasSameContent(first, second []byte) bool {
-	return CompareContent(first, second, NoKeys{}) == ContentEqual
+// HasSameContent reports whether CompareContent finds two transfers equal.
+func HasSameContent(recorded, resent []byte) bool {
+	return CompareContent(recorded, resent) == ContentEqual
 }
 
 // CompareContent reports whether two encoded transfers are the same payment: all their fields are equal, whatever their
-// layout, their encryption, and the spelling of an IBAN or of the ID. If either has the layout of version 1, only the
-// fields of version 1 count. A cancellation has the content of its payment.
-func CompareContent(first, second []byte, opener Opener) Comparison {
-	if bytes.Equal(first, second) {
+// layout and the spelling of an IBAN or of the ID. If either has the layout of version 1, only the fields of version 1
+// count. If recorded has that of version 2, Details do not, since a file's first submission may have omitted them. A
+// cancellation has the content of its payment. See OpenTransfer for a transfer with an envelope.
+func CompareContent(recorded, resent []byte) Comparison {
+	if bytes.Equal(recorded, resent) {
 		return ContentEqual
 	}
 	instruction := instructionPool.Get().(*Instruction)
 	defer instructionPool.Put(instruction)
+	// The usual repeat needs no copy of its fields.
+	isPlainTransfer := instruction.Decode(resent) == nil && instruction.Kind == KindTransfer && instruction.Envelope.State == EnvelopeAbsent
+	if isPlainTransfer && instruction.Version > 1 {
+		instruction.PlaintextBuffer = instruction.AppendCompact(instruction.PlaintextBuffer[:0])
+		if bytes.Equal(recorded, instruction.PlaintextBuffer) {
+			return ContentEqual
+		}
+	}
 	var transfers [2]Transfer
 	var envelopes [2]Envelope
-	var hasVersion1, hasEnvelope bool
-	for index, data := range [...][]byte{first, second} {
+	var hasVersion1, hasEnvelope, ignoresDetails bool
+	for index, data := range [...][]byte{recorded, resent} {
 		if instruction.Interpret(data) != nil || instruction.Kind != KindTransfer {
 			return ContentDiffers
 		}
-		_ = opener.OpenEnvelope(data, instruction) // After an error, the envelope is still sealed.
 		transfers[index] = instruction.CopyTransfer()
 		transfers[index].ID = CleanPaymentID(transfers[index].ID)
 		envelopes[index] = instruction.Envelope
 		hasVersion1 = hasVersion1 || instruction.Version == 1
+		ignoresDetails = ignoresDetails || index == 0 && instruction.Version < CompactVersion
 		hasEnvelope = hasEnvelope || instruction.Envelope.State != EnvelopeAbsent
 	}
 	for index := range transfers {
 		if hasVersion1 {
 			transfers[index] = getVersion1Content(transfers[index])
+		}
+		if ignoresDetails {
+			transfers[index].Details = Details{}
 		}
 		if hasEnvelope {
 			transfers[index].ClearPrivateFields()
@@ -74,4 +86,31 @@ func (transfer *Transfer) ClearPrivateFields() {
 	if transfer.Purpose == PurposeReturn {
 		transfer.InstructionID = ""
 	}
+}
+
+// OpenTransfer returns the encoded transfer or cancellation data without its envelope, or data if opener cannot open one.
+func OpenTransfer(data []byte, opener Opener) ([]byte, error) {
+	instruction := instructionPool.Get().(*Instruction)
+	defer instructionPool.Put(instruction)
+	_ = instruction.Decode(data) // A malformed instruction has no Kind.
+	if instruction.Kind != KindTransfer || instruction.Envelope.State == EnvelopeAbsent {
+		return data, nil
+	}
+	if err := opener.OpenEnvelope(data, instruction); err != nil || instruction.Envelope.State != EnvelopeAbsent {
+		return data, err
+	}
+	return instruction.AppendCompact(make([]byte, 0, len(data))), nil
+}
+
+// GetPublicContent returns bytes that identify an encoded transfer by the fields that no envelope can hold. A digest of
+// any other field would let every member test a guess of it.
+func GetPublicContent(data []byte) []byte {
+	var instruction Instruction
+	if instruction.Decode(data) != nil || instruction.Purpose.IsLiquidity() {
+		return data
+	}
+	instruction.Account = nil
+	instruction.Creditor = nil
+	instruction.DebtorSpelling = nil
+	return instruction.appendCompactFields(instruction.appendPrefixes(nil), compactHasEnvelope)
 }

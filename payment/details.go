@@ -62,11 +62,11 @@ func (transfer *Transfer) FindCompactField() string {
 	if transfer.ExpiresAt != 0 {
 		return errInvalidDeadline.Field
 	}
-	return transfer.FindDetail()
+	return transfer.findDetail()
 }
 
-// FindDetail returns the name of the first field that is set, or empty text.
-func (d *Details) FindDetail() string {
+// findDetail returns the name of the first field that is set, or empty text.
+func (d *Details) findDetail() string {
 	for index, text := range d.ListFields() {
 		if *text != "" {
 			return DetailNames[index]

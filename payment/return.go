@@ -75,3 +75,14 @@ func (r *Return) Validate() error {
 	anyOriginal := SettledPayment{Sequence: 1, Transfer: Transfer{ID: "-", Debtor: "-", Creditor: "-", Amount: 1}}
 	return cmp.Or(r.NewVersion2Transfer(&anyOriginal).Validate(), r.Original.Validate())
 }
+
+// GetPublicDigest is GetDigest without the references and the accounts. See GetPublicContent.
+func (r *Return) GetPublicDigest() string {
+	public := *r
+	public.Reference = ""
+	public.Debtor = ""
+	public.Original.Reference = ""
+	public.Original.Debtor = ""
+	public.Original.Creditor = ""
+	return public.GetDigest()
+}

@@ -16,6 +16,23 @@ type SettledPayment struct {
 	Member, CreditorMember int
 	// Day is the business day on which it executed, or 0 under protocol version 1.
 	Day Date
+	// Sealed is the instruction while Transfer lacks the fields of its envelope.
+	Sealed string
+}
+
+// OpenEnvelope completes Transfer if opener has a key of its envelope.
+func (p *SettledPayment) OpenEnvelope(opener Opener) error {
+	if p.Sealed == "" {
+		return nil
+	}
+	var instruction Instruction
+	data := []byte(p.Sealed)
+	if err := cmp.Or(instruction.Decode(data), opener.OpenEnvelope(data, &instruction)); err != nil {
+		return err
+	}
+	p.Transfer = instruction.CopyTransfer()
+	p.Sealed = ""
+	return nil
 }
 
 // Selector names a payment that a member received, by its position or by any of its identifiers. Every field

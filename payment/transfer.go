@@ -116,7 +116,7 @@ func (transfer *Transfer) normalizeAndValidate() error {
 // uses the layout of version 2 unless transfer has a deadline. It encrypts nothing, so every member can read the
 // reference, and it refuses Details.
 func AppendTransfer(buffer []byte, transfer Transfer) ([]byte, error) {
-	if name := transfer.FindDetail(); name != "" {
+	if name := transfer.findDetail(); name != "" {
 		return buffer, &FieldError{Field: name, Problem: "is private, and only a gateway encrypts it"}
 	}
 	return AppendUnsealedTransfer(buffer, transfer)

@@ -15,7 +15,7 @@ import (
 // After any error, the transfer may have settled or still settle. The error wraps ErrOutcomeUnknown unless transfer
 // is invalid.
 func (c *Client) Cancel(ctx context.Context, transfer payment.Transfer) (Outcome, error) {
-	if err := validateTransfer(&transfer); err != nil {
+	if err := transfer.Validate(); err != nil {
 		return Outcome{}, err
 	}
 	return c.sendCancellation(ctx, api.NewPayment(transfer, c.currency))

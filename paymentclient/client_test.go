@@ -45,16 +45,3 @@ func TestClientLeavesAGatewayWithInvalidCredentials(t *testing.T) {
 	_, err = payThrough(untrusted.URL, withoutToken.URL)
 	require.ErrorIs(t, err, ErrRefused)
 }
-
-func TestFieldsThatTheAPILacksAreRefused(t *testing.T) {
-	withName := testTransfer
-	withName.CreditorName = "ACME S.A."
-	settled := cannedResponse{status: http.StatusOK, body: `{"outcomes": [{"id": "p", "status": "settled"}]}`}
-	for field, transfer := range map[string]payment.Transfer{"creditor_name": withName} {
-		_, err := newTestClient(t, settled).Pay(t.Context(), transfer)
-		require.ErrorIs(t, err, ErrRefused)
-		require.ErrorContains(t, err, field)
-		_, err = newTestClient(t, settled).Cancel(t.Context(), transfer)
-		require.ErrorContains(t, err, field)
-	}
-}

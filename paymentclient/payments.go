@@ -99,20 +99,12 @@ func getOnlyOutcome(outcomes []Outcome, err error) (Outcome, error) {
 func (c *Client) PayBatch(ctx context.Context, transfers []payment.Transfer) ([]Outcome, error) {
 	var batch api.Batch
 	for index, transfer := range transfers {
-		if err := validateTransfer(&transfer); err != nil {
+		if err := transfer.Validate(); err != nil {
 			return nil, fmt.Errorf("%w: transfer %d: %w", ErrRefused, index, err)
 		}
 		batch.Payments = append(batch.Payments, api.NewPayment(transfer, c.currency))
 	}
 	return c.sendBatch(ctx, batch)
-}
-
-// validateTransfer also refuses the fields that api.NewPayment omits.
-func validateTransfer(transfer *payment.Transfer) error {
-	if name := transfer.FindDetail(); name != "" {
-		return &payment.FieldError{Field: name, Problem: "is not supported by the gateway's API"}
-	}
-	return transfer.Validate()
 }
 
 // sendTransfers sends request, which submits payments. It wraps any error in ErrRefused or ErrOutcomeUnknown.

@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
+	"mirova.example/viewsync/internal/tools/audit"
 	"mirova.example/viewsync/internal/tools/export"
 )
 
@@ -37,7 +38,9 @@ func newExportCommand() *cobra.Command {
   accounts  account,member,balance,member_name,status as of one point in the order; the balance is in minor units
   payments  sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,
             reference,purpose,date,uetr,end_to_end_id,instruction_id,transaction_id,
-            expected_creditor_member,checksum,expires_at,requires_acceptance; the amount is a decimal
+            expected_creditor_member,checksum,expires_at,requires_acceptance,debtor_name,creditor_name,debtor_address,
+            creditor_address,debtor_bic,creditor_bic,purpose_code,envelope; the amount is a decimal. From protocol
+            version 5, only the member's own payments have a reference and details
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv
@@ -84,10 +87,15 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				if err != nil {
 					return err
 				}
-				exporter = &export.OfflineExporter{
-					Replica: *replica, Ledger: ledger, Currency: currency,
-					MemberNames: listMemberNames(directory.Cluster),
+				offline := &export.OfflineExporter{Ledger: ledger, Currency: currency, MemberNames: listMemberNames(directory.Cluster)}
+				if arguments[0] == "payments" {
+					offline.Opener, err = newOfflineKeyring(command.Context(), directory, replica, (*audit.Replica).VerifyAfterGaps)
 				}
+				if err != nil {
+					return err
+				}
+				offline.Replica = *replica
+				exporter = offline
 			} else {
 				connection, err := openOwnReplica(directory)
 				if err != nil {
@@ -97,6 +105,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				reader := query.NewReplicaReader(connection.GetEpochs(), connection.Query, protocol.MemberID(directory.Self.ID))
 				exporter = &export.Exporter{
 					Reader: reader, Currency: currency, MemberNames: listMemberNames(directory.Cluster), Timeout: timeout,
+					Opener:       newOnlineKeyring(command.Context(), directory, reader.Reader, timeout),
 					OrderBarrier: func(ctx context.Context) (protocol.Sequence, error) { return orderBarrier(ctx, connection) },
 				}
 			}

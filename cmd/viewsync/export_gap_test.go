@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -67,13 +69,20 @@ func TestOfflineExportAfterAGapIsCompleteOrFails(t *testing.T) {
 	payUntilSnapshot(t, c)
 	c.submitPayment(0, "last", 0, 1)
 	expectedAccounts := c.runCommand(0, "export accounts")
+	// No other member can read the references.
+	allPayments := parseRows(t, c.runCommand(0, "export payments"), paymentHeader)
 	_, err := c.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	gapEnd := createHistoryGap(t, c, math.MaxInt64)
 
 	require.Equal(t, c.runCommand(0, "export accounts --offline"), expectedAccounts)
 	rangeLine := fmt.Sprint("export payments --offline --from-sequence ", gapEnd+1)
-	require.Equal(t, c.runCommand(0, rangeLine), c.runCommand(1, rangeLine))
+	expectedPayments := slices.DeleteFunc(allPayments, func(row []string) bool {
+		sequence, err := strconv.ParseUint(row[0], 10, 64)
+		require.NoError(t, err)
+		return protocol.Sequence(sequence) <= gapEnd
+	})
+	require.Equal(t, fmt.Sprintf("%q", parseRows(t, c.runCommand(0, rangeLine), paymentHeader)), fmt.Sprintf("%q", expectedPayments))
 	for _, line := range []string{"export payments", fmt.Sprint("export payments --from-sequence ", gapEnd), "export payments --date " + date, "statement --date " + date} {
 		requireFailure(t, fmt.Sprintf("to %d cannot be read", gapEnd), c.getArguments(0, line+" --offline")...)
 	}

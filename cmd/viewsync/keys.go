@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,7 @@ force when it began. Afterwards, back up everything in DIR except data/.`,
 		Args:    cobra.NoArgs,
 	}, func(run *memberRun, _ []string) error {
 		if onlyPrepares {
-			if err := run.PrepareKeys(); err != nil {
+			if err := run.callCluster(run.PrepareKeys); err != nil {
 				return err
 			}
 			fmt.Fprintf(run.output, "Copy the *%s files in %s to the member's other directories that need them, then rotate.\n", config.NextKeySuffix, run.path)
@@ -35,5 +36,22 @@ force when it began. Afterwards, back up everything in DIR except data/.`,
 		return nil
 	})
 	rotate.Flags().BoolVar(&onlyPrepares, "prepare", false, "only write the next keys, so that gateways and programs on other hosts can get them first")
-	return newCommandGroup("keys", "Manage the member's own keys", rotate)
+	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand())
+}
+
+func newHandOverCommand() *cobra.Command {
+	return newMemberCommand(&cobra.Command{
+		Use:   "hand-over KEY_FILE",
+		Short: "Let the current gateway key read the references of an earlier one",
+		Long: `Store an earlier gateway.key of the member, or of a former member whose accounts it owns, in the ledger,
+encrypted under the current one. "keys rotate" does this by itself; a vote on keys or accounts does not.`,
+		Example: "  viewsync keys hand-over backup/gateway.key --dir /var/lib/viewsync",
+		Args:    cobra.ExactArgs(1),
+	}, func(run *memberRun, arguments []string) error {
+		earlier, err := config.ReadPrivateKey(arguments[0])
+		if err != nil {
+			return err
+		}
+		return run.callCluster(func(ctx context.Context) error { return run.HandOverKey(ctx, earlier) })
+	})
 }

@@ -20,8 +20,10 @@ func TestRotationUnderLoadLosesNoAnswerAndRetiresTheOldKey(t *testing.T) {
 	c, ctx := startGovernedCluster(t, 0), newTestContext(t)
 	oldKey, err := config.ReadPrivateKey(c.getPath(0, config.ClientKeyFileName))
 	require.NoError(t, err)
-	runWithLoad(ctx, t, c.Cluster, func(context.Context) error {
-		for member := range 8 {
+	// Each rotation orders one handover.
+	const rotationCount = 8
+	runWithLoadAndInstructions(ctx, t, c.Cluster, rotationCount, func(context.Context) error {
+		for member := range rotationCount {
 			requireContains(t, c.runCommand(member%4, "keys rotate"), fmt.Sprint("in epoch ", member+1), "back up")
 		}
 		return nil

@@ -110,13 +110,28 @@ func (o *fileOptions) processFile(command *cobra.Command, path string, action fi
 		return summary, err
 	}
 	defer input.Close()
-	readerOptions.GetToday = sync.OnceValues(func() (payment.Date, error) { return o.fetchBusinessDay(ctx, gateway) })
+	fetchDay := sync.OnceValues(func() (api.CurrentDay, error) { return o.fetchBusinessDay(ctx, gateway) })
+	readerOptions.GetToday = func() (payment.Date, error) {
+		day, err := fetchDay()
+		return day.Date, err
+	}
+	readerOptions.CarriesDetails = sync.OnceValues(func() (bool, error) {
+		if directory.Cluster.GetEpochs().Latest().Version >= payment.CompactVersion {
+			return true, nil
+		}
+		day, err := fetchDay()
+		return day.ProtocolVersion >= payment.CompactVersion, err
+	})
 	file, err := submit.Validate(ctx, input, readerOptions)
 	if err != nil {
 		return summary, fmt.Errorf("%s: %w; nothing was sent", path, err)
 	}
 	if file.ShortenedCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "The remittance information of %d of the payments is shortened to a reference of at most %d characters.\n", file.ShortenedCount, payment.MaxReferenceLength)
+	}
+	if file.OmittedDetailsCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "The payees of %d of the payments get no names, addresses, BICs or purpose codes, which need protocol version %d.\n",
+			file.OmittedDetailsCount, payment.CompactVersion)
 	}
 	send := func(statusOutput io.Writer) (err error) {
 		summary, err = writeOutcomes(command, statusOutput, file.PaymentCount, func(report func(submit.Batch) error) error {
@@ -133,14 +148,14 @@ func (o *fileOptions) processFile(command *cobra.Command, path string, action fi
 }
 
 // fetchBusinessDay asks the ledger: the local clock may be wrong, and a vote may have moved the close.
-func (o *fileOptions) fetchBusinessDay(ctx context.Context, gateway *api.Client) (payment.Date, error) {
+func (o *fileOptions) fetchBusinessDay(ctx context.Context, gateway *api.Client) (api.CurrentDay, error) {
 	ctx, cancel := context.WithTimeout(ctx, o.timeout)
 	defer cancel()
 	var current api.CurrentDay
 	if err := gateway.SendWithRetries(ctx, api.NewCurrentDayRequest(&current)); err != nil {
-		return 0, fmt.Errorf("the gateway has not reported the business day: %w", err)
+		return current, fmt.Errorf("the gateway has not reported the business day: %w", err)
 	}
-	return current.Date, nil
+	return current, nil
 }
 
 // writeOutcomes prints the outcomes that run reports, and its progress through paymentCount payments.

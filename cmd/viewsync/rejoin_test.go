@@ -67,6 +67,12 @@ func checkRejoin(ctx context.Context, t *testing.T, cluster *localcluster.Cluste
 // answer, and that every running replica executed exactly those.
 func runWithLoad(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, scenario func(context.Context) error) {
 	t.Helper()
+	runWithLoadAndInstructions(ctx, t, cluster, 0, scenario)
+}
+
+// runWithLoadAndInstructions is runWithLoad for a scenario that itself orders instructionCount instructions.
+func runWithLoadAndInstructions(ctx context.Context, t *testing.T, cluster *localcluster.Cluster, instructionCount int64, scenario func(context.Context) error) {
+	t.Helper()
 	before, err := cluster.WaitForAgreement(ctx)
 	require.NoError(t, err)
 	result, err := localcluster.RunUnderLoad(ctx, newTestLoadOptions(cluster), testRate, scenario)
@@ -74,7 +80,7 @@ func runWithLoad(ctx context.Context, t *testing.T, cluster *localcluster.Cluste
 	require.NoError(t, result.Err())
 	after, err := cluster.WaitForAgreement(ctx)
 	require.NoError(t, err)
-	executedCount := int64(after.ExecutedInstructions - before.ExecutedInstructions)
+	executedCount := int64(after.ExecutedInstructions-before.ExecutedInstructions) - instructionCount
 	if result.Saved == 0 || result.Saved != result.Offered || executedCount != result.Saved {
 		t.Fatalf("%d instructions offered, %d saved and %d executed; expected equal positive counts", result.Offered, result.Saved, executedCount)
 	}

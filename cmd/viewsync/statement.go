@@ -75,10 +75,16 @@ func writeAuditedStatement(command *cobra.Command, directory *config.Directory, 
 	if err := cmp.Or(ledgerError, replicaError); err != nil {
 		return err
 	}
-	source := statement.AuditSource{Replica: *replica, Verify: (*audit.Replica).VerifyAfterGaps, Ledger: ledger}
+	source := statement.AuditSource{Verify: (*audit.Replica).VerifyAfterGaps, Ledger: ledger}
 	if isArchiveOnly {
 		source.Verify = (*audit.Replica).VerifyArchive
 	}
+	keyring, err := newOfflineKeyring(command.Context(), directory, replica, source.Verify)
+	if err != nil {
+		return err
+	}
+	request.Opener = keyring
+	source.Replica = *replica
 	return source.WriteStatement(command.Context(), command.OutOrStdout(), request)
 }
 
@@ -100,6 +106,7 @@ func writeReplicaStatement(ctx context.Context, output io.Writer, directory *con
 	if err != nil {
 		return err
 	}
+	request.Opener = newOnlineKeyring(ctx, directory, reader, timeout)
 	source := statement.Source{Reader: reader, Index: statement.NewIndex(directory), Timeout: timeout}
 	return source.WriteStatement(ctx, output, request, head)
 }

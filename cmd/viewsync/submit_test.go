@@ -42,7 +42,7 @@ func parseRows(t *testing.T, text, expectedHeader string) [][]string {
 const (
 	outcomeHeader = "id,status,reason,sequence,index,time,repeated"
 	paymentHeader = "sequence,index,member,id,debtor,creditor,amount,status,reason,time,debtor_member,creditor_member,reference,purpose," +
-		"date,uetr,end_to_end_id,instruction_id,transaction_id,expected_creditor_member,checksum,expires_at,requires_acceptance"
+		"date,uetr,end_to_end_id,instruction_id,transaction_id,expected_creditor_member,checksum,expires_at,requires_acceptance," + detailHeader
 )
 
 // paymentFile is a file of member 0 with what executing it once, in order, must give.

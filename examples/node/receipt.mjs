@@ -2,13 +2,19 @@
 //
 //   node examples/node/receipt.mjs cluster/cluster.toml receipt.json
 import assert from "node:assert/strict";
-import { createHash, createPublicKey, verify } from "node:crypto";
+import { createCipheriv, createHash, createPublicKey, verify } from "node:crypto";
 import { existsSync, readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 
 const COMMIT_TAG = 5, RECEIPT_TAG = 12, VOTER_ROLE = 2, MAX_RECEIPT_SIZE = 32 << 20, MAX_PROOF_SIZE = 4 << 20;
 const CANCELLATION_TAG = 17, EXPIRY_TAG = 25, DECISION_TAG = 28, TRAILER_TAG = 153, CANCELLATION_MARKER = 50_000, MAX_MEMBER_COUNT = 15_024;
 const PURPOSES = ["payment", "funding", "defunding", "return"];
+// The fields of an envelope's plaintext, by the byte that precedes each.
+const PRIVATE_FIELDS = [
+  "reference", "debtor_name", "creditor_name", "debtor_address", "creditor_address", "debtor_bic", "creditor_bic", "purpose_code",
+  "debtor", "creditor", "instruction_id",
+];
+const SALT_SIZE = 6, ENVELOPE_TAG_SIZE = 20;
 const REASONS = [
   "", "invalid_amount", "unknown_account", "not_authorized", "insufficient_funds", "duplicate_id", "account_exists",
   "account_limit", "malformed_instruction", "not_paying_session", "future_date", "expired_date", "ambiguous_account",
@@ -171,6 +177,7 @@ function readDigits(reader, digitCount) {
 
 function readPackedAccount(reader) {
   const form = reader.readNumber(1);
+  if (form === 224) return reader.readText(reader.readNumber(1));
   if (form === 225) return readIdentifier(reader);
   const format = IBAN_FORMATS[form % 112], country = format.slice(0, 2);
   const prefix = form < 112 ? "" : reader.readText(reader.readNumber(1));
@@ -181,7 +188,36 @@ function readPackedAccount(reader) {
   return country + String(98n - (number % 97n)).padStart(2, "0") + bban;
 }
 
-function decodeInstruction(cluster, data) {
+function decodePrivateFields(plaintext) {
+  const [reference, ...parts] = plaintext.toString("utf8").replace(/\0+$/, "").split(/([\x00-\x1f])/);
+  const fields = { reference };
+  for (let index = 0; index < parts.length; index += 2) {
+    const number = parts[index].charCodeAt(0);
+    assert(number > (parts[index - 2]?.charCodeAt(0) ?? 0) && number < PRIVATE_FIELDS.length, `field ${number} is unknown or out of order`);
+    fields[PRIVATE_FIELDS[number]] = parts[index + 1];
+  }
+  return fields;
+}
+
+// Returns the private fields of the transfer that begins at start, and whose envelope is next in reader.
+function openEnvelope(reader, start, keyHex) {
+  if (keyHex === undefined) return { reference: "", envelope: "sealed" };
+  reader.readVarint();
+  reader.readVarint();
+  reader.readFixed(SALT_SIZE);
+  const key = decodeHex(keyHex), header = reader.data.subarray(start, reader.offset);
+  const encrypt = (input) => {
+    const cipher = createCipheriv("chacha20-poly1305", key, Buffer.alloc(12), { authTagLength: 16 });
+    return { output: Buffer.concat([cipher.update(input), cipher.final()]), tag: cipher.getAuthTag() };
+  };
+  // Encryption also decrypts. The cipher's own tag is not transmitted, so the plaintext is encrypted again.
+  const plaintext = encrypt(reader.readFixed(reader.remainingSize - ENVELOPE_TAG_SIZE)).output;
+  const expectedTag = hashBytes(key, encrypt(plaintext).tag, header).subarray(0, ENVELOPE_TAG_SIZE);
+  assert.deepEqual(reader.readFixed(ENVELOPE_TAG_SIZE), expectedTag, "envelope_key does not open the envelope");
+  return decodePrivateFields(plaintext);
+}
+
+function decodeInstruction(cluster, data, envelopeKey) {
   const reader = new ByteReader(data), payment = {};
   const formatSigned = (value) => formatAmount(cluster, BigInt.asIntN(64, value));
   let flags = reader.readNumber(1);
@@ -198,6 +234,7 @@ function decodeInstruction(cluster, data) {
     if (reader.readNumber(1) === 1) reader.readFixed(4);
     flags = reader.readNumber(1);
   }
+  const transferStart = reader.offset - 1;
   assert(flags >= 96 || (flags >= 65 && flags <= 67), "the instruction is not a payment");
   if (flags < 96) {
     payment.purpose = PURPOSES[flags - 64];
@@ -225,7 +262,15 @@ function decodeInstruction(cluster, data) {
   if (flags & 64) reader.readFixed(reader.readNumber(1));
   if (isCompact && flags & 128) payment.requires_acceptance = true;
   if (compactFlags & 8) payment.expires_at = formatTime(reader.readLittleEndian(6) * 1_000_000n);
-  return { ...payment, reference: reader.readText(reader.remainingSize) };
+  if (!(compactFlags & 4)) return { ...payment, ...decodePrivateFields(reader.readFixed(reader.remainingSize)) };
+  const opened = openEnvelope(reader, transferStart, envelopeKey);
+  // The envelope may only complete a bank code to an IBAN. The code follows the check digits, in Italy and San Marino after one letter.
+  for (const name of ["debtor", "creditor"].filter((name) => name in opened)) {
+    const code = payment[name], iban = opened[name];
+    assert(iban.startsWith(code.slice(0, 2)) && iban.startsWith(code.slice(2), /^(IT|SM)/.test(code) ? 5 : 4), `${name} is not under ${code}`);
+  }
+  assert(!("instruction_id" in opened) || payment.purpose === "return", "only the envelope of a return has instruction_id");
+  return { ...payment, ...opened };
 }
 
 function decodeResult(data, isDecision) {
@@ -285,7 +330,7 @@ function parseStrictly(text) {
 // Returns the payment that the receipt in text proves, or throws.
 export function verifyReceipt(cluster, text) {
   checkSize(cluster, text);
-  const { version, cluster: fingerprint, epoch, entry: entryHex, signatures, epoch_proofs, payment, ...unknown } = parseStrictly(text);
+  const { version, cluster: fingerprint, epoch, entry: entryHex, signatures, epoch_proofs, payment, envelope_key, ...unknown } = parseStrictly(text);
   assert(version === 2 || version === 3, `the version is ${version}, expected 2 or 3`);
   assert(version === 2 || epoch_proofs.length > 0, "the version is 3, expected 2 without epoch_proofs");
   assert.deepEqual({ fingerprint, unknown }, { fingerprint: cluster.fingerprint, unknown: {} });
@@ -309,7 +354,7 @@ export function verifyReceipt(cluster, text) {
     }),
   }, (_, f) => f + 1);
 
-  const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction), ...decodeResult(result, instruction[0] === DECISION_TAG) };
+  const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction, envelope_key), ...decodeResult(result, instruction[0] === DECISION_TAG) };
   if (time !== 0n) signed.time = formatTime(time);
   assert.deepEqual(payment, payment.reason === "cancelled" ? restoreCancelledPayment(signed) : signed);
   return payment;

@@ -69,6 +69,7 @@ type scriptedCluster struct {
 	hasStaleOwnReplica    atomic.Bool
 	queryCount, pollCount atomic.Int64
 	dayQueryCount         atomic.Int64
+	ownerQueryCount       atomic.Int64
 	lastReadSequence      atomic.Uint64
 	onMemberBlockRead     atomic.Pointer[func(protocol.Sequence)]
 	// staleOpenDay, if it is set, is the open day at replicas 0 and 1, whatever minimum sequence a query has.

@@ -99,7 +99,7 @@ func TestDeadlineNeedsVersion5(t *testing.T) {
 	refused := newPaymentWithDeadline("p", time.Now().Add(time.Hour))
 	payer := cluster.startPayer()
 	for _, path := range []string{"/v1/payments", "/v1/cancellations"} {
-		payer.requireError(http.MethodPost, path, refused, http.StatusServiceUnavailable, api.CodeUnavailable, "needs protocol version 5")
+		payer.requireError(http.MethodPost, path, refused, http.StatusServiceUnavailable, api.CodeUnavailable, "need protocol version 5")
 	}
 	payer.requireSettled(newPayment("p", "1"))
 }

@@ -25,7 +25,9 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/gateway/returns"
+	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -72,6 +74,8 @@ type Gateway struct {
 	incoming      *incomingindex.Index
 	returns       *returns.Resolver
 	acceptance    *acceptance.Service
+	keyring       *envelope.Keyring
+	sealer        *sealing.Sealer
 
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
@@ -124,11 +128,13 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	if err != nil {
 		return err
 	}
+	g.createSealer(rules.HasRealisticAccounts)
 	g.createIndexes(identity, committee.Version, limits)
 	uncleanLiquidity := dispatch.NewUncleanLiquidityIndex(dispatch.UncleanLiquidityConfig{
 		Reader: g.reader, NewOwnReader: g.newOwnReader, GenesisVersion: committee.Version, DeclaredIDs: directory.Settings.Gateway.UncleanLiquidityIDs,
 	})
 	g.elector = election.New(election.Config{
+		Sealer: g.sealer, Opener: g.keyring,
 		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outgoingindex.Option{
@@ -139,7 +145,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	})
 	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
 	g.server, err = httpserver.Listen(httpserver.Config{
-		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member,
+		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Acceptance: g.acceptance, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
 		UncleanLiquidity: uncleanLiquidity,
@@ -158,6 +164,7 @@ func (g *Gateway) createIndexes(identity outgoingindex.Identity, genesisVersion 
 	path := g.directory.GetGatewayPath()
 	g.statements = &statement.Source{Reader: g.reader, Index: statement.NewWritableIndex(g.directory, g.health), Timeout: httpserver.MaxStallTime}
 	g.incoming = incomingindex.New(incomingindex.Config{
+		Opener:    g.keyring,
 		Directory: filepath.Join(path, "incoming"), Identity: identity, Reader: g.reader, MaxOpenFiles: max(limits.OutboxFiles/8, 1),
 		IsDeferred: g.directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: g.statements.Index, GetKey: g.client.GetPrivateKey,
 		Source: g.checkpoints, FindSnapshot: g.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: g.isOutboxLoadingFilters,
@@ -184,6 +191,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.checkpoints.Run(ctx) },
 		func() { g.statements.FillIndex(ctx, g.newOwnReader()) },
 		func() { g.watchOrdering(ctx) },
+		func() { g.sealer.WatchOwners(ctx) },
 	}
 }
 

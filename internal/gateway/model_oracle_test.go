@@ -47,8 +47,10 @@ func (i modelInstant) holdsID(record *modelRecord) bool {
 
 // modelOracle checks the history, and the gateways' answers against it. It shares no matching or duplicate rule with the product.
 type modelOracle struct {
-	t        *testing.T
-	chain    *querytest.Chain
+	t     *testing.T
+	chain *querytest.Chain
+	// keyrings holds that of each member.
+	keyrings []payment.Opener
 	now      modelInstant
 	requests []*modelRequest
 	records  []*modelRecord
@@ -117,7 +119,7 @@ func (o *modelOracle) readHistory() modelInstant {
 		require.NoError(o.t, err)
 		for index := range entries {
 			o.now.today = payment.GetDate(entries[index].Time.ToTime())
-			ordered, err := api.DecodeEntry(&entries[index], modelCurrency)
+			ordered, err := api.DecodeEntry(&entries[index], modelCurrency, o.keyrings[entries[index].Member])
 			require.NoError(o.t, err)
 			if ordered != nil && ordered.IsLiquidity() && o.checkLiquidity != nil {
 				o.checkLiquidity(ordered)

@@ -78,7 +78,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	}
 	cluster := newScriptedClusterOfVersion(t, firstVersion)
 	version := max(firstVersion, protocol.Version4)
-	m := &modelRun{modelOracle: modelOracle{t: t, chain: cluster.chain}, random: rand.New(rand.NewPCG(seed, 1)), cluster: cluster, firstVersion: firstVersion, version: version}
+	m := &modelRun{modelOracle: modelOracle{t: t, chain: cluster.chain, keyrings: cluster.listKeyrings()}, random: rand.New(rand.NewPCG(seed, 1)), cluster: cluster, firstVersion: firstVersion, version: version}
 	// Block time is ahead of the gateways' clocks, or behind them.
 	cluster.chain.SetTime(time.Now().Truncate(24*time.Hour).AddDate(0, 0, -1000*m.random.IntN(2)))
 	if version != firstVersion {

@@ -99,6 +99,14 @@ func newScriptedClusterOfVersion(t *testing.T, version protocol.Version) *script
 
 // executeAsEarlierGateway claims the paying session of member and executes transfer, under any protocol version.
 func (c *scriptedCluster) executeAsEarlierGateway(member int, transfer payment.Transfer) *payment.SettledPayment {
+	instruction, err := payment.AppendTransfer(nil, transfer)
+	require.NoError(c.t, err)
+	settled := c.executeEncodedAsEarlierGateway(member, instruction)
+	settled.Transfer = transfer
+	return settled
+}
+
+func (c *scriptedCluster) executeEncodedAsEarlierGateway(member int, instruction []byte) *payment.SettledPayment {
 	direct, err := client.Open(c.directories[member].Path)
 	require.NoError(c.t, err)
 	defer direct.Close()
@@ -106,14 +114,12 @@ func (c *scriptedCluster) executeAsEarlierGateway(member int, transfer payment.T
 	require.NoError(c.t, err)
 	payer, err := payment.DecodeResult(reply.Results[0])
 	require.NoError(c.t, err)
-	instruction, err := payment.AppendTransfer(nil, transfer)
-	require.NoError(c.t, err)
 	reply, err = direct.Submit(c.t.Context(), payment.AppendClaim(nil, payer.Generation, nil), instruction)
 	require.NoError(c.t, err)
 	result, err := payment.DecodeResult(reply.Results[1])
 	require.NoError(c.t, err)
 	require.Equal(c.t, result.Reason, payment.ReasonNone)
-	return &payment.SettledPayment{Sequence: reply.Sequence, Index: uint32(reply.Index + 1), Member: member, Day: payer.Today, Transfer: transfer}
+	return &payment.SettledPayment{Sequence: reply.Sequence, Index: uint32(reply.Index + 1), Member: member, Day: payer.Today}
 }
 
 // receiveInVersion2 executes a payment with the ID p and the end-to-end ID e, from member 1 to member 0.

@@ -59,18 +59,18 @@ func listScopedCalls(scope string, position api.Position, closedDate payment.Dat
 }
 
 func TestEachScopeReachesAndRevealsOnlyWhatItGrants(t *testing.T) {
-	const ownBalance, ownReference, foreignReference = "9998765.44", "own reference", "foreign reference"
+	const ownBalance, ownReference, foreignID, foreignReference = "9998765.44", "own reference", "foreign-id", "foreign reference"
 	cluster := newScriptedCluster(t)
 	gateway, own := cluster.startPayer(), newPayment("own", "1234.56")
 	own.Reference = ownReference
 	position, closedDate := gateway.requireSettled(own), payment.GetDate(cluster.chain.GetTime())
-	cluster.startGateway(2).requireSettled(api.Payment{ID: "foreign", Debtor: getAccountID(2), Creditor: getAccountID(3), Amount: "1", Reference: foreignReference})
+	cluster.startGateway(2).requireSettled(api.Payment{ID: foreignID, Debtor: getAccountID(2), Creditor: getAccountID(3), Amount: "1", Reference: foreignReference})
 	cluster.chain.SetTime(cluster.chain.GetTime().AddDate(0, 0, 1))
 	for _, test := range []struct {
 		scope    string
 		expected []string
 	}{
-		{"pay", nil}, {"read-own", []string{ownBalance, ownReference}}, {"read-all", []string{ownBalance, ownReference, foreignReference}},
+		{"pay", nil}, {"read-own", []string{ownBalance, ownReference}}, {"read-all", []string{ownBalance, ownReference, foreignID}},
 		{"liquidity", nil}, {"administer", nil}, {"monitor", nil},
 	} {
 		scoped := gateway.newScopedCaller(access.Scope(test.scope))
@@ -85,7 +85,7 @@ func TestEachScopeReachesAndRevealsOnlyWhatItGrants(t *testing.T) {
 				t.Errorf("%s with scope %s has status %d, expected access only for %s", call.pattern, test.scope, response.StatusCode, call.grantedScopes)
 			}
 		}
-		for _, secret := range []string{ownBalance, ownReference, foreignReference} {
+		for _, secret := range []string{ownBalance, ownReference, foreignID, foreignReference} {
 			if isRevealed := strings.Contains(answers.String(), secret); isRevealed != slices.Contains(test.expected, secret) {
 				t.Errorf("scope %s reveals %q: %t, expected %t", test.scope, secret, isRevealed, !isRevealed)
 			}

@@ -56,13 +56,18 @@ func (c *scriptedCluster) pruneHistory() {
 
 func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) query.StateAnswer {
 	c := s.cluster
+	if len(payload) > 0 && payload[0] == byte(payment.KindQueryOwners) {
+		c.ownerQueryCount.Add(1)
+	}
 	if s.id == 0 {
 		c.pollCount.Add(1)
 	}
 	if len(payload) > 0 && payload[0] == payment.AppendFindDay(nil, 0)[0] {
 		c.dayQueryCount.Add(1)
 	}
-	if c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load() {
+	// The bank codes are still those of genesis.
+	isStale := c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load()
+	if _, isForBankCodes := payment.DecodeQueryBankCodes(payload); isStale && !isForBankCodes {
 		return query.StateAnswer{Data: payment.AppendResult(nil, payment.Result{})}
 	}
 	if answer := c.staleOpenDay.Load(); answer != nil && s.id < 2 && string(payload) == string(payment.AppendQueryDay(nil, payment.CurrentDay)) {

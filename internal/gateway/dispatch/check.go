@@ -42,6 +42,10 @@ func (t *Term) checkGroup(added *group, operations []*operation) {
 		t.queue.withdrawGroup(added, stale)
 		return
 	}
+	if err := t.sealOperations(added.operations); err != nil {
+		t.queue.withdrawGroup(added, err)
+		return
+	}
 	t.resends.endWaits(rows, wallclock.GetMonotonicTime())
 	t.queue.acceptGroup(added)
 }

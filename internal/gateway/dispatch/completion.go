@@ -120,13 +120,16 @@ func (c *completer) applyReply(request *sentRequest) error {
 	return nil
 }
 
-// applyResult returns ErrSuperseded unless the record of executed has the result of the paying session.
+// applyResult returns an error unless the record of executed has the result of the paying session.
 func (c *completer) applyResult(executed *operation) error {
 	result, err := payment.DecodeResult(executed.record.Result)
 	isConfirmation := executed.kind == payment.KindReadPayer
 	switch {
 	case err != nil:
 		return err
+	case result.Reason == payment.ReasonWrongEnvelopeKey:
+		c.config.Sealer.InvalidateOwners(executed.record.Sequence)
+		return ErrMisaddressed
 	case result.Reason == payment.ReasonNotPayingSession, isConfirmation && !result.IsPayingSession:
 		return ErrSuperseded
 	case isConfirmation:

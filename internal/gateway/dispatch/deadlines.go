@@ -52,7 +52,8 @@ func (t *Term) checkFieldsByLatestBlock(candidate *operation) error {
 		return nil
 	}
 	if version := t.config.GetVersion(); version < payment.CompactVersion {
-		return fmt.Errorf("%w: expires_at needs protocol version %d, and the cluster runs version %d", ErrFieldUnavailable, payment.CompactVersion, version)
+		return fmt.Errorf("%w: expires_at and party details need protocol version %d, and the cluster runs version %d",
+			ErrFieldUnavailable, payment.CompactVersion, version)
 	}
 	if candidate.expiresAt == 0 || candidate.group.attempt.IsCancellation {
 		return nil
@@ -73,7 +74,7 @@ func (t *Term) checkFieldsByLatestBlock(candidate *operation) error {
 // now, so the gateway itself expires a payment whose deadline has passed.
 func (o *operation) getInstruction(now time.Time) []byte {
 	if o.expiresAt.HasPassed(now) && !o.group.attempt.IsCancellation {
-		return payment.AppendExpiry(nil, o.data)
+		return payment.AppendExpiry(nil, o.getSignedForm())
 	}
-	return o.data
+	return o.getSignedForm()
 }

@@ -95,6 +95,13 @@ func (t *Term) checkIndependentGroup(added *group) {
 			candidate.isWithdrawn = !candidate.isKnown
 		}
 	}
+	if t.sealOperations(added.operations) != nil {
+		// Submit reports the error.
+		acceptedRows = nil
+		for _, candidate := range added.operations {
+			candidate.isWithdrawn = !candidate.isKnown
+		}
+	}
 	t.resends.endWaits(acceptedRows, wallclock.GetMonotonicTime())
 	t.queue.acceptGroup(added)
 }

@@ -11,12 +11,6 @@ import (
 // SubmitLiquidity is Submit for one funding or defunding. If another agent holds an unclean spelling of the ID of row,
 // the row gets that transfer's outcome or, with other content, duplicate_id. An outcome of its exact spelling takes precedence.
 func (t *Term) SubmitLiquidity(ctx context.Context, index *UncleanLiquidityIndex, row Row, attempt *Attempt) ([]Outcome, error) {
-	if t.config.GetVersion() >= payment.CompactVersion && !payment.IsCleanASCII(row.subjects[0].Text) {
-		// The ledger takes such an ID only in the compact layout, which shows that the gateway has validated it.
-		var transfer payment.Instruction
-		_ = transfer.Decode(row.data) // The row is a valid transfer.
-		row.data = transfer.AppendCompact(nil)
-	}
 	cleanID := payment.CleanPaymentID(row.subjects[0].Text)
 	if !index.mayContain(cleanID) {
 		return t.Submit(ctx, []Row{row}, attempt)

@@ -134,6 +134,10 @@ func (t *Term) waitForHolders(ctx context.Context, subjects []payment.Subject, i
 				return nil, ErrPending
 			}
 		}
+		holders[index], err = t.config.Reads.openRecord(holders[index])
+		if err != nil {
+			return nil, err
+		}
 	}
 	return holders, nil
 }

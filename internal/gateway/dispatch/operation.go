@@ -42,6 +42,8 @@ type operation struct {
 
 	// The fields below belong to checkGroup, then to the dispatcher and the completer, and are final with isFinished.
 
+	// sealed, unless it is nil, is signed in place of data.
+	sealed []byte
 	// reason, unless it is ReasonNone, refuses the transfer. Its refusal record is signed instead, unless isPermanent is set.
 	reason      payment.Reason
 	isPermanent bool
@@ -90,6 +92,9 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 		o.holder = history.holder
 		return
 	case o.reason == payment.ReasonExpiredDate:
+	case history.holder != nil && o.mayRepeat(history.holder):
+		o.reason = payment.ReasonUnreadableEnvelope
+		o.isPermanent = true
 	case history.holder != nil:
 		o.reason = payment.ReasonDuplicateID
 		o.isPermanent = history.isIDHeld && GetPartition(history.holder) == 0
@@ -133,7 +138,7 @@ func (o *operation) takeOutcome(requester *group) Outcome {
 	if o.isPermanent {
 		return Outcome{State: StateRefused, Reason: o.reason, isPermanent: true}
 	}
-	if o.earlierRow != nil && o.matchesRecord(&o.earlierRow.record) {
+	if o.earlierRow != nil && o.matchesRow(o.earlierRow.Row) {
 		return o.getOutcome(&o.earlierRow.record, false)
 	}
 	// The ledger refuses a record only for an expired date. That is the date of the row, unless the row's is in the future.

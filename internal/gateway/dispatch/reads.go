@@ -41,7 +41,8 @@ type rowHistory struct {
 
 // ReadMonitor times the reads of the outbox, which cannot be cancelled. It is safe for concurrent use.
 type ReadMonitor struct {
-	slots *semaphore.Weighted
+	slots  *semaphore.Weighted
+	opener payment.Opener
 
 	mutex sync.Mutex
 	// startTimes holds the time.Time of each read in progress, the oldest first.
@@ -49,8 +50,8 @@ type ReadMonitor struct {
 }
 
 // NewReadMonitor returns a monitor for all terms of one gateway.
-func NewReadMonitor() *ReadMonitor {
-	return &ReadMonitor{slots: semaphore.NewWeighted(maxDetachedReads)}
+func NewReadMonitor(opener payment.Opener) *ReadMonitor {
+	return &ReadMonitor{slots: semaphore.NewWeighted(maxDetachedReads), opener: opener}
 }
 
 // GetLongestWait returns the age of the oldest read in progress, or 0.
@@ -137,6 +138,17 @@ func (m *ReadMonitor) readHistories(outbox *outgoingindex.Outbox, rows []*Row, p
 		m.mutex.Lock()
 		m.startTimes.Remove(element)
 		m.mutex.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
+	// The row of a lookup has no kind, and compares no content.
+	for index, row := range rows {
+		if row.kind != payment.KindTransfer {
+			continue
+		}
+		var err error
+		histories[index].holder, err = m.openRecord(histories[index].holder)
 		if err != nil {
 			return nil, err
 		}

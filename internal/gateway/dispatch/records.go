@@ -12,7 +12,7 @@ const maxRefusalSize = 256
 
 // getMaxSize bounds what is signed for the operation. Only the dispatcher calls it.
 func (o *operation) getMaxSize() int {
-	size := len(o.data)
+	size := len(o.getSignedForm())
 	if o.expiresAt != 0 {
 		size += payment.ExpiryOverhead
 	}

@@ -65,6 +65,8 @@ type Row struct {
 	refusal payment.Reason
 	// returnDigest is payment.Return.GetDigest of a return, and otherwise empty.
 	returnDigest string
+	// publicDigest is payment.Return.GetPublicDigest. A return from a standby of v0.4.0 has returnDigest instead.
+	publicDigest string
 	returnTerms  *returnTerms
 	// NumberRows sets number, which counts from 1, and hasSuccessor.
 	number       int32
@@ -88,6 +90,7 @@ func NewRow(data []byte) Row {
 	}
 	if decoded.Purpose == payment.PurposeReturn {
 		row.returnDigest = string(decoded.InstructionID)
+		row.publicDigest = row.returnDigest
 		row.returnTerms = getReturnTerms(decoded)
 	}
 	return row
@@ -102,6 +105,14 @@ func NewRows(instructions ...[]byte) []Row {
 	return rows
 }
 
+// NewResolvedReturn returns the row of a return that pays back original.
+func NewResolvedReturn(request *payment.Return, original *payment.SettledPayment) Row {
+	instruction, _ := payment.AppendTransfer(nil, request.NewTransfer(original)) // Both the return and its original are valid.
+	row := NewRow(instruction)
+	row.publicDigest = request.GetPublicDigest()
+	return row
+}
+
 // NewUnresolvedReturn returns the row of a return that has no instruction. It may be submitted only if refusal is not
 // ReasonNone, and then records that refusal.
 func NewUnresolvedReturn(request *payment.Return, refusal payment.Reason) Row {
@@ -111,14 +122,15 @@ func NewUnresolvedReturn(request *payment.Return, refusal payment.Reason) Row {
 		kind:         payment.KindTransfer,
 		refusal:      refusal,
 		returnDigest: request.GetDigest(),
+		publicDigest: request.GetPublicDigest(),
 	}
 }
 
-// getDigest identifies the content of a transfer. All attempts of a return have the same, whatever original they resolve.
+// getDigest identifies the public content of a transfer. All attempts of a return have the same, whatever original they resolve.
 func (r *Row) getDigest() payment.RequestDigest {
-	content := r.data
-	if r.returnDigest != "" {
-		content = []byte(r.returnDigest)
+	content := []byte(r.publicDigest)
+	if r.returnDigest == "" {
+		content = payment.GetPublicContent(r.data)
 	}
 	digest := sha256.Sum256(content)
 	return payment.RequestDigest(digest[:])
@@ -130,10 +142,18 @@ func (r *Row) matchesRecord(record *outgoingindex.Record) bool {
 		return false
 	}
 	if r.returnDigest == "" {
-		return payment.HasSameContent(record.Instruction, r.data)
+		return payment.HasSameContent(record.GetContent(), r.data)
 	}
 	recorded := DecodeTransfer(record)
 	return recorded.Purpose == payment.PurposeReturn && recorded.InstructionID == r.returnDigest
+}
+
+// matchesRow reports whether earlier, a row with an instruction, has the content of the row.
+func (r *Row) matchesRow(earlier *Row) bool {
+	if r.returnDigest != "" {
+		return r.returnDigest == earlier.returnDigest
+	}
+	return r.isCompact == earlier.isCompact && payment.HasSameContent(earlier.data, r.data)
 }
 
 func (r *Row) hasExpired(cutoff payment.Date) bool { return r.date != 0 && r.date < cutoff }
@@ -172,7 +192,7 @@ func GetPartition(record *outgoingindex.Record) payment.Date { return decodeResu
 func DecodeTransfer(record *outgoingindex.Record) payment.Transfer {
 	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(instruction)
-	if instruction.Interpret(record.Instruction) != nil {
+	if instruction.Interpret(record.GetContent()) != nil {
 		return payment.Transfer{}
 	}
 	return instruction.CopyTransfer()

@@ -32,6 +32,7 @@ const StallThreshold = time.Second
 type Config struct {
 	Outbox *outgoingindex.Outbox
 	Reads  *ReadMonitor
+	Sealer Sealer
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// GetVersion returns a protocol version that the cluster has reached.

@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -37,7 +38,7 @@ func startTerm(t *testing.T, settled []Row, options ...outgoingindex.Option) *Te
 		})
 	}
 	require.NoError(t, outbox.Commit(records, outgoingindex.Progress{}))
-	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor()})
+	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor(payment.NoKeys{}), GetVersion: func() protocol.Version { return protocol.Version4 }})
 	term.Start(&reconcile.State{Sequence: 1}, Floor{})
 	return term
 }

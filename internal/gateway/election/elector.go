@@ -36,6 +36,8 @@ var errPayerLacksRecords = errors.New("the paying gateway is of release v0.4.0, 
 
 // Config connects an Elector to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
+	Sealer dispatch.Sealer
+	Opener payment.Opener
 	// Client signs with the gateway key, which all gateways of a member share.
 	Client *client.Client
 	Reader *query.Reader
@@ -119,7 +121,7 @@ func New(config Config) *Elector {
 		changes:        make(chan struct{}, 1),
 		outboxOpened:   make(chan struct{}),
 		discoveryEnded: make(chan struct{}),
-		reads:          dispatch.NewReadMonitor(),
+		reads:          dispatch.NewReadMonitor(config.Opener),
 		payerChanged:   make(chan struct{}),
 	}
 	e.endDiscovery = sync.OnceFunc(func() { close(e.discoveryEnded) })

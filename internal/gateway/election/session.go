@@ -104,6 +104,10 @@ func (c *candidate) handleFailure(err error) {
 	if errors.Is(err, reconcile.ErrRestored) {
 		return
 	}
+	if errors.Is(err, dispatch.ErrMisaddressed) {
+		c.config.Logger.Info("gateway claims the paying session again", "reason", err)
+		return
+	}
 	if errors.Is(err, dispatch.ErrSuperseded) {
 		c.config.Logger.Info("gateway stopped paying", "reason", err)
 		c.supersededTime = time.Now()
@@ -271,7 +275,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	floor := c.inheritFloor(previous)
 	sealed := c.secrets.sealAnnouncement(formatAnnouncement(c.config.URL, floor))
 	own := &ownTerm{
-		Term:       dispatch.NewTerm(ctx, dispatch.Config{Outbox: c.outbox, Reads: c.reads, DayLength: c.config.DayLength, GetVersion: c.getVersion}),
+		Term:       dispatch.NewTerm(ctx, dispatch.Config{Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, DayLength: c.config.DayLength, GetVersion: c.getVersion}),
 		credential: c.secrets.authenticate(sealed),
 	}
 	c.updateState(func() { c.term = own })

@@ -51,7 +51,10 @@ func (s *Server) readOpenDay(ctx context.Context) (*payment.Day, error) {
 func (s *Server) getCurrentDay(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
 	day, err := s.readOpenDay(ctx)
 	if err == nil {
-		writeBody(writer, http.StatusOK, &api.CurrentDay{Date: day.Date, FirstSequence: day.FirstSequence, CloseTime: time.Unix(0, day.CloseTime).UTC()})
+		writeBody(writer, http.StatusOK, &api.CurrentDay{
+			Date: day.Date, FirstSequence: day.FirstSequence, CloseTime: time.Unix(0, day.CloseTime).UTC(),
+			ProtocolVersion: int(s.Reader.GetEpochs().Latest().Version),
+		})
 	}
 	return err
 }

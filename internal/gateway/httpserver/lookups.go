@@ -111,7 +111,7 @@ func (s *Server) servePayment(ctx context.Context, x *exchange, describe func(*q
 		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time),
 		Member: s.Member, Instruction: record.Instruction, Result: record.Result,
 	}
-	ordered, err := api.DecodeEntry(entry, s.Currency)
+	ordered, err := api.DecodeEntry(entry, s.Currency, s.Keyring)
 	if err != nil {
 		return err
 	}

@@ -947,6 +947,7 @@ components:
         - expired_date
         - cancelled
         - expired
+        - unreadable_envelope
         - rejected_by_payee
         - payee_offline
         - reservation_limit
@@ -1016,6 +1017,13 @@ components:
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
         expires_at: {$ref: "#/components/schemas/Deadline"}
+        debtor_name: {$ref: "#/components/schemas/PartyName"}
+        creditor_name: {$ref: "#/components/schemas/PartyName"}
+        debtor_address: {$ref: "#/components/schemas/PartyAddress"}
+        creditor_address: {$ref: "#/components/schemas/PartyAddress"}
+        debtor_bic: {$ref: "#/components/schemas/BIC"}
+        creditor_bic: {$ref: "#/components/schemas/BIC"}
+        purpose_code: {$ref: "#/components/schemas/PurposeCode"}
         requires_acceptance: {$ref: "#/components/schemas/RequiresAcceptance"}
     RequiresAcceptance:
       type: boolean
@@ -1121,6 +1129,15 @@ components:
         acceptance_mode: {$ref: "#/components/schemas/AcceptanceMode"}
         sequence: {$ref: "#/components/schemas/Sequence"}
         index: {$ref: "#/components/schemas/Index"}
+    PartyName:
+      type: string
+      maxLength: 140
+      description: |
+        Names, addresses, BICs and the purpose code need protocol version 5. Like the reference, they are encrypted for
+        the payer and the payee. Together with the reference they may have 2,000 bytes in UTF-8.
+    PartyAddress: {type: string, maxLength: 700}
+    BIC: {type: string, pattern: "^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$", example: COBADEFFXXX}
+    PurposeCode: {type: string, maxLength: 4, example: SALA}
     Deadline:
       type: string
       format: date-time
@@ -1171,6 +1188,10 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         business_day: {$ref: "#/components/schemas/BusinessDay"}
         member: {type: integer, description: The member that submitted the payment.}
+        envelope:
+          type: string
+          enum: [sealed, unreadable]
+          description: "Why the reference and the details are absent: this member has no key for them, or the payer encrypted them wrongly."
         id: {$ref: "#/components/schemas/PaymentID"}
         debtor: {type: string, description: An account ID. It is empty in a funding.}
         creditor: {type: string, description: An account ID. It is empty in a defunding.}
@@ -1187,6 +1208,13 @@ components:
         transaction_id: {$ref: "#/components/schemas/SecondaryID"}
         expected_creditor_member: {$ref: "#/components/schemas/ExpectedCreditorMember"}
         expires_at: {$ref: "#/components/schemas/Deadline"}
+        debtor_name: {$ref: "#/components/schemas/PartyName"}
+        creditor_name: {$ref: "#/components/schemas/PartyName"}
+        debtor_address: {$ref: "#/components/schemas/PartyAddress"}
+        creditor_address: {$ref: "#/components/schemas/PartyAddress"}
+        debtor_bic: {$ref: "#/components/schemas/BIC"}
+        creditor_bic: {$ref: "#/components/schemas/BIC"}
+        purpose_code: {$ref: "#/components/schemas/PurposeCode"}
         requires_acceptance: {$ref: "#/components/schemas/RequiresAcceptance"}
         status: {type: string, enum: [settled, rejected, unknown, reserved], description: Only the stream of reserved payments has reserved.}
         reason: {$ref: "#/components/schemas/Reason"}
@@ -1200,6 +1228,7 @@ components:
         version: {type: integer, enum: [2, 3]}
         epoch: {type: integer, description: The epoch whose voters signed.}
         entry: {type: string, description: "The signed bytes that payment describes, in hexadecimal."}
+        envelope_key: {type: string, pattern: "^[0-9a-f]{64}$", description: The key that opens the reference and the details of this payment and of no other.}
         epoch_proofs:
           description: The proofs that lead from cluster.toml to epoch, in hexadecimal. In version 3, each is a delta.
           type: array
@@ -1222,6 +1251,7 @@ components:
         date: {type: string, format: date}
         first_sequence: {$ref: "#/components/schemas/Sequence"}
         close_time: {type: string, format: date-time, description: When the day is due to close.}
+        protocol_version: {type: integer, description: The protocol version that the cluster has reached.}
     Turnover:
       type: object
       required: [count, amount]

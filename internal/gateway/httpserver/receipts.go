@@ -88,7 +88,7 @@ func (s *Server) readPaymentAt(ctx context.Context, position api.Position) (*que
 	if err != nil || entry == nil {
 		return nil, nil, err
 	}
-	ordered, err := api.DecodeEntry(entry, s.Currency)
+	ordered, err := api.DecodeEntry(entry, s.Currency, s.Keyring)
 	return entry, ordered, err
 }
 
@@ -97,5 +97,6 @@ func (s *Server) issueReceipt(ctx context.Context, entry *query.Entry, ordered *
 	if err != nil {
 		return nil, fmt.Errorf("collect attestations: %w", err)
 	}
-	return receipt.New(s.Committee, ordered, attestation), nil
+	issued := receipt.New(s.Committee, ordered, attestation)
+	return issued, issued.DiscloseKey(entry, s.Keyring)
 }

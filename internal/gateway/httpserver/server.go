@@ -27,6 +27,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/gateway/returns"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -82,6 +83,7 @@ type Config struct {
 
 	Client      *client.Client
 	Reader      *query.Reader
+	Keyring     *envelope.Keyring
 	Elector     *election.Elector
 	Returns     *returns.Resolver
 	Acceptance  *acceptance.Service

@@ -47,6 +47,7 @@ func (s *Server) parseStatementRequest(request *http.Request) (statement.Request
 	}
 	isResumable, err := parseBoolean(parameters, "resumable")
 	return statement.Request{
+		Opener:  s.Keyring,
 		Genesis: s.Committee, Currency: s.Currency, Member: s.Member, Date: date, Format: format, Cursor: parameters.Get("cursor"), HasCursorLines: isResumable,
 	}, err
 }

@@ -135,9 +135,9 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 		return nil, nil
 	}
 	if s.isReserved {
-		return api.DecodeReservedEntry(entry, s.Currency)
+		return api.DecodeReservedEntry(entry, s.Currency, s.Keyring)
 	}
-	return api.DecodeEntry(entry, s.Currency)
+	return api.DecodeEntry(entry, s.Currency, s.Keyring)
 }
 
 func (s *Server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {

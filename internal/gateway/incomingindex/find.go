@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
@@ -62,14 +63,22 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 	result := make(chan error, 1)
 	go func() {
 		defer x.lookupSlots.Release(1)
+		var openError atomic.Pointer[error]
 		_, err := store.FindSelected(keys, func(index int, value []byte) (isSelected, isLast bool) {
 			settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
+			if err := settled.OpenEnvelope(x.Opener); err != nil {
+				openError.Store(&err)
+				return false, true
+			}
 			visitMutex.RLock()
 			defer visitMutex.RUnlock()
 			return false, ctx.Err() != nil || visit(index, settled)
 		})
 		if errors.Is(err, outgoingindex.ErrUnusable) {
 			x.signalDemand()
+		}
+		if failure := openError.Load(); failure != nil {
+			err = *failure
 		}
 		result <- err
 	}()

@@ -37,6 +37,8 @@ const (
 
 // Config describes the index of the member of Identity.
 type Config struct {
+	// Opener opens the envelopes of the payments that a lookup finds.
+	Opener         payment.Opener
 	Directory      string
 	Identity       outgoingindex.Identity
 	Reader         *query.Reader

@@ -61,7 +61,7 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 		return err
 	}
 	config := Config{
-		Directory: fmt.Sprint(p.config.Directory, "-", member), Identity: p.config.Identity, Reader: p.config.Reader, GetKey: p.config.GetKey,
+		Directory: fmt.Sprint(p.config.Directory, "-", member), Identity: p.config.Identity, Reader: p.config.Reader, GetKey: p.config.GetKey, Opener: p.config.Opener,
 		StatementIndex: statement.NewEmptyIndex(member), MaxOpenFiles: 1, retirement: findRetirement(p.config.Reader.GetEpochs(), member),
 	}
 	if config.Identity.Member = member; config.retirement == 0 {

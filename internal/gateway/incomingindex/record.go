@@ -32,7 +32,12 @@ func DecodeSettled(entry *query.Entry, day payment.Date) *payment.SettledPayment
 	if !isSettled {
 		return nil
 	}
+	var sealed string
+	if instruction.Envelope.State == payment.EnvelopeSealed {
+		sealed = string(entry.Instruction)
+	}
 	return &payment.SettledPayment{
+		Sealed:   sealed,
 		Transfer: instruction.CopyTransfer(), Sequence: uint64(entry.Sequence), Index: entry.Index,
 		Member: int(entry.Member), CreditorMember: creditorMember, Day: day,
 	}

@@ -19,6 +19,16 @@ type Record struct {
 	Time        int64
 	Instruction []byte
 	Result      []byte
+	// Opened, unless it is nil, is the result of payment.OpenTransfer for Instruction. The outbox never stores it.
+	Opened []byte
+}
+
+// GetContent returns Opened if it is set, and otherwise Instruction.
+func (r *Record) GetContent() []byte {
+	if r.Opened != nil {
+		return r.Opened
+	}
+	return r.Instruction
 }
 
 // AppendEncoding appends the bytes that the ledger's digest covers, which are also those on disk.

@@ -273,6 +273,9 @@ func (e *execution) readBlockOriginals(
 		if offset := uint64(positions[index].Index); offset < uint64(len(entries)) {
 			api.ResolveDecision(&entries[offset])
 			if settled := incomingindex.DecodeSettled(&entries[offset], day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
+				if err := settled.OpenEnvelope(e.Incoming.Opener); err != nil {
+					return err
+				}
 				originals[index].Payment, summary.creditorMember = settled, settled.CreditorMember
 			}
 		}

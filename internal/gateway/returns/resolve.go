@@ -126,8 +126,7 @@ func (r *submission) setInstruction(original foundOriginal) {
 	case original.Payment.Transfer.Amount == 0:
 		r.setRefusal(payment.ReasonReturnExceedsOriginal)
 	default:
-		instruction, _ := payment.AppendTransfer(nil, r.NewTransfer(original.Payment)) // Both the return and its original are valid.
-		r.row.Replace(dispatch.NewRow(instruction))
+		r.row.Replace(dispatch.NewResolvedReturn(r.Return, original.Payment))
 		r.hasInstruction = true
 	}
 }

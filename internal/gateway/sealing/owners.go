@@ -87,7 +87,7 @@ func (s *Sealer) InvalidateOwners(sequence protocol.Sequence) {
 // owner, but that member could read it.
 func (s *Sealer) WatchOwners(ctx context.Context) {
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
-		if s.isActive() {
+		if s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion {
 			_ = s.refreshOwners(ctx) // SealTransfers reports a table that is missing.
 		}
 	}

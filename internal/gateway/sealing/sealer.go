@@ -47,12 +47,9 @@ func New(config Config) *Sealer {
 
 var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
 
-// SealTransfers replaces each of transfers, which are encoded transfers or cancellations without an envelope, once
-// payment.CompactVersion is active. It waits for f+1 replicas if it does not know the owner of a creditor.
+// SealTransfers replaces each of transfers, which are encoded transfers or cancellations without an envelope. The cluster
+// must have reached payment.CompactVersion. It waits for f+1 replicas if it does not know the owner of a creditor.
 func (s *Sealer) SealTransfers(ctx context.Context, transfers [][]byte) error {
-	if !s.isActive() {
-		return nil
-	}
 	table, err := s.getOwners(ctx)
 	if err != nil {
 		return err
@@ -82,10 +79,6 @@ func (s *Sealer) SealTransfers(ctx context.Context, transfers [][]byte) error {
 		}
 	}
 	return nil
-}
-
-func (s *Sealer) isActive() bool {
-	return s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion
 }
 
 // sealingRun is one call of SealTransfers.

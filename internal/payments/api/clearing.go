@@ -149,4 +149,6 @@ type CurrentDay struct {
 	Date          payment.Date `json:"date"`
 	FirstSequence uint64       `json:"first_sequence"`
 	CloseTime     time.Time    `json:"close_time"`
+	// ProtocolVersion is the latest that the gateway knows the cluster to have reached. Release v0.4.0 omits it.
+	ProtocolVersion int `json:"protocol_version,omitzero"`
 }

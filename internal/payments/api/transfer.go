@@ -23,24 +23,33 @@ func DecodeTransfer(entry *query.Entry, instruction *payment.Instruction) (resul
 }
 
 // DecodeEntry returns the payment in entry, or nil unless DecodeTransfer reports one. It does not change entry.
-func DecodeEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+func DecodeEntry(entry *query.Entry, currency payment.Currency, opener payment.Opener) (*OrderedPayment, error) {
 	var instruction payment.Instruction
 	entry = new(*entry)
 	result, isPayment, err := DecodeTransfer(entry, &instruction)
 	if !isPayment {
 		return nil, err
 	}
-	return NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil
+	return openPayment(entry, &instruction, &result, currency, opener)
 }
 
 // DecodeReservedEntry returns the payment of an entry that satisfies payment.PeekIsReserved.
-func DecodeReservedEntry(entry *query.Entry, currency payment.Currency) (*OrderedPayment, error) {
+func DecodeReservedEntry(entry *query.Entry, currency payment.Currency, opener payment.Opener) (*OrderedPayment, error) {
 	var instruction payment.Instruction
 	result, _, err := DecodeTransfer(entry, &instruction)
 	if err != nil {
 		return nil, err
 	}
-	return NewOrderedPayment(entry, instruction.CopyTransfer(), &result, currency), nil
+	return openPayment(entry, &instruction, &result, currency, opener)
+}
+
+func openPayment(entry *query.Entry, instruction *payment.Instruction, result *payment.Result, currency payment.Currency, opener payment.Opener) (*OrderedPayment, error) {
+	if err := opener.OpenEnvelope(entry.Instruction, instruction); err != nil {
+		return nil, err
+	}
+	ordered := NewOrderedPayment(entry, instruction.CopyTransfer(), result, currency)
+	ordered.Envelope = instruction.Envelope.State.String()
+	return ordered, nil
 }
 
 // NewOrderedPayment returns the JSON form of transfer and result, which were decoded from entry.

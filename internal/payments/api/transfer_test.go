@@ -42,7 +42,7 @@ func TestOnlyFinalOutcomesArePayments(t *testing.T) {
 		"funding of a non-agent":  {funding, payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}, ""},
 	} {
 		entry := &query.Entry{Instruction: test.instruction, Result: payment.AppendResult(nil, test.result)}
-		ordered, err := DecodeEntry(entry, payment.Currency{Code: "EUR", Exponent: 2})
+		ordered, err := DecodeEntry(entry, payment.Currency{Code: "EUR", Exponent: 2}, payment.NoKeys{})
 		require.NoError(t, err)
 		actual := ""
 		if ordered != nil {

@@ -50,6 +50,14 @@ type Payment struct {
 	RequiresAcceptance bool `json:"requires_acceptance,omitzero"`
 	// ExpectedCreditorMember must own the creditor account, or the payment is rejected.
 	ExpectedCreditorMember *protocol.MemberID `json:"expected_creditor_member,omitzero"`
+	// These are the fields of payment.Details.
+	DebtorName      string `json:"debtor_name,omitempty"`
+	CreditorName    string `json:"creditor_name,omitempty"`
+	DebtorAddress   string `json:"debtor_address,omitempty"`
+	CreditorAddress string `json:"creditor_address,omitempty"`
+	DebtorBIC       string `json:"debtor_bic,omitempty"`
+	CreditorBIC     string `json:"creditor_bic,omitempty"`
+	PurposeCode     string `json:"purpose_code,omitempty"`
 	// Purpose is a name from payment.Purpose. An answer omits it for a payment.
 	Purpose string `json:"purpose,omitempty"`
 	// Original and ReturnReason belong to a return.
@@ -64,6 +72,8 @@ func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
 		Amount: currency.FormatAmount(transfer.Amount), Currency: currency.Code, Reference: transfer.Reference,
 		Date: transfer.Date.String(), UETR: transfer.UETR, ExpiresAt: transfer.ExpiresAt.String(), RequiresAcceptance: transfer.RequiresAcceptance,
 		EndToEndID: transfer.EndToEndID, InstructionID: transfer.InstructionID, TransactionID: transfer.TransactionID,
+		DebtorName: transfer.DebtorName, DebtorAddress: transfer.DebtorAddress, DebtorBIC: transfer.DebtorBIC, PurposeCode: transfer.PurposeCode,
+		CreditorName: transfer.CreditorName, CreditorAddress: transfer.CreditorAddress, CreditorBIC: transfer.CreditorBIC,
 	}
 	if transfer.HasCreditorMember {
 		described.ExpectedCreditorMember = new(protocol.MemberID(transfer.CreditorMember))
@@ -72,7 +82,7 @@ func NewPayment(transfer payment.Transfer, currency payment.Currency) Payment {
 	return described
 }
 
-// EncodeInstruction validates a transfer that is not a return, and returns its ledger instruction. An error
+// EncodeInstruction validates a transfer that is not a return, and returns its instruction without an envelope. An error
 // begins with the name of a field.
 func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
 	transfer, err := p.ParseTransfer(currency)
@@ -83,7 +93,8 @@ func (p *Payment) EncodeInstruction(currency payment.Currency) ([]byte, error) {
 		return nil, errors.New("purpose is not return, but original or return_reason is set")
 	}
 	const typicalFieldsSize = 96
-	return payment.AppendTransfer(make([]byte, 0, typicalFieldsSize+len(p.Reference)), transfer)
+	textSize := len(p.Reference) + len(p.DebtorName) + len(p.CreditorName) + len(p.DebtorAddress) + len(p.CreditorAddress)
+	return payment.AppendUnsealedTransfer(make([]byte, 0, typicalFieldsSize+textSize), transfer)
 }
 
 // ParseTransfer is the inverse of NewPayment, apart from the original of a return. An error begins with the name of a field.
@@ -103,6 +114,10 @@ func (p *Payment) ParseTransfer(currency payment.Currency) (payment.Transfer, er
 		ID: p.ID, Debtor: p.Debtor, Creditor: p.Creditor, Amount: amount, Reference: p.Reference,
 		Date: date, UETR: p.UETR, EndToEndID: p.EndToEndID, InstructionID: p.InstructionID, TransactionID: p.TransactionID,
 		RequiresAcceptance: p.RequiresAcceptance,
+		Details: payment.Details{
+			DebtorName: p.DebtorName, DebtorAddress: p.DebtorAddress, DebtorBIC: p.DebtorBIC, PurposeCode: p.PurposeCode,
+			CreditorName: p.CreditorName, CreditorAddress: p.CreditorAddress, CreditorBIC: p.CreditorBIC,
+		},
 	}
 	if p.ExpectedCreditorMember != nil {
 		transfer.CreditorMember, transfer.HasCreditorMember = int(*p.ExpectedCreditorMember), true
@@ -210,6 +225,8 @@ type OrderedPayment struct {
 	Member protocol.MemberID `json:"member"`
 	Payment
 	Result
+	// Envelope is a name from payment.EnvelopeState. Unless it is empty, the reference and the details are not shown.
+	Envelope string `json:"envelope,omitempty"`
 }
 
 // AccountRequest asks to open an account.

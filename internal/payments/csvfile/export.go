@@ -29,7 +29,7 @@ var exportColumns = slices.Concat(
 	[]column{{name: "member"}, {name: "sequence"}, {name: "index"}, {name: "checksum"}},
 	[]column{
 		{name: "status", isOptional: true}, {name: "reason", isOptional: true}, {name: "time", isOptional: true},
-		{name: "debtor_member", isOptional: true}, {name: "creditor_member", isOptional: true},
+		{name: "debtor_member", isOptional: true}, {name: "creditor_member", isOptional: true}, {name: "envelope", isOptional: true},
 	},
 )
 
@@ -60,6 +60,11 @@ func ComputeExportChecksum(clusterID protocol.Hash, member int, position api.Pos
 	}
 	if transfer.RequiresAcceptance {
 		content = append(content, 1)
+	}
+	if transfer.Details != (payment.Details{}) {
+		for _, text := range transfer.ListFields() {
+			content = protocol.AppendItem(content, []byte(*text))
+		}
 	}
 	return checksumPrefix + strconv.FormatUint(xxhash.Sum64(content), 16)
 }

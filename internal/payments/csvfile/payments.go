@@ -27,10 +27,11 @@ const (
 	deadlineColumn
 	acceptanceColumn
 	_ // currencyColumn
-	paymentColumnCount
+	firstDetailColumn
+	paymentColumnCount = firstDetailColumn + len(payment.DetailNames)
 )
 
-var paymentColumns = []column{
+var paymentColumns = appendDetailColumns([]column{
 	idColumn:             {name: "id", kind: kindIdentifier, aliases: []string{"paymentid"}},
 	debtorColumn:         {name: "debtor", kind: kindIdentifier, aliases: []string{"debtoraccount", "debtoriban"}},
 	creditorColumn:       {name: "creditor", kind: kindIdentifier, aliases: []string{"creditoraccount", "creditoriban"}},
@@ -46,6 +47,13 @@ var paymentColumns = []column{
 	deadlineColumn:       {name: "expires_at", kind: kindIdentifier, isOptional: true},
 	acceptanceColumn:     {name: "requires_acceptance", kind: kindIdentifier, isOptional: true},
 	currencyColumn,
+})
+
+func appendDetailColumns(columns []column) []column {
+	for _, name := range payment.DetailNames {
+		columns = append(columns, column{name: name, kind: kindText, isOptional: true})
+	}
+	return columns
 }
 
 // ReadPayments calls visit with each payment of input, in file order. It stops at the first invalid content, with a
@@ -108,6 +116,9 @@ func (r row) parseTransfer(options paymentfile.Options, dates *paymentfile.DateP
 		ID: r.values[idColumn], Debtor: r.values[debtorColumn], Creditor: r.values[creditorColumn], Reference: r.values[referenceColumn],
 		UETR: r.values[uetrColumn], EndToEndID: r.values[endToEndIDColumn],
 		InstructionID: r.values[instructionIDColumn], TransactionID: r.values[transactionIDColumn],
+	}
+	for index, text := range transfer.ListFields() {
+		*text = r.values[firstDetailColumn+index]
 	}
 	transfer.ExpiresAt, err = payment.ParseDeadline(r.values[deadlineColumn])
 	if err != nil {

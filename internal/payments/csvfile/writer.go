@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
+
+	"mirova.example/viewsync/payment"
 )
 
 // Writer writes CSV in which no text can become a spreadsheet formula. It puts an apostrophe before
@@ -95,4 +97,15 @@ func isFormula(cell string) bool {
 		}
 	}
 	return false
+}
+
+// DetailColumns end each row of an export and of a statement.
+var DetailColumns = append(payment.DetailNames[:], "envelope")
+
+// AppendDetails appends the values of DetailColumns to row.
+func AppendDetails(row []string, details *payment.Details, envelope payment.EnvelopeState) []string {
+	for _, text := range details.ListFields() {
+		row = append(row, *text)
+	}
+	return append(row, envelope.String())
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 func formatAgent(role, member string) string {
@@ -64,4 +65,20 @@ func TestExpiryOfTheGroupIsTheDeadline(t *testing.T) {
 	require.Equal(t, readOnlyPayment(t, addToGroup(expiry)).ExpiresAt.String(), "2027-01-08T12:00:07.5Z")
 	_, err := collectPayments(editMessage("</CdtTrfTxInf>", "</CdtTrfTxInf><GrpHdr>"+expiry+"</GrpHdr>"), euroOptions)
 	require.ErrorContains(t, err, "GrpHdr/XpryDtTm comes after a transaction")
+}
+
+func TestPartiesAreReadOnlyIfTheClusterCarriesThem(t *testing.T) {
+	const parties = "<Dbtr><Nm> Jürgen\n Müller</Nm><PstlAdr><AdrTp><Cd>HOME</Cd></AdrTp><StrtNm>Weg</StrtNm><BldgNb>1</BldgNb><Ctry>DE</Ctry></PstlAdr></Dbtr>" +
+		"<UltmtCdtr><Nm>x</Nm></UltmtCdtr><CdtrAgt><FinInstnId><BIC>PSSTFRPP</BIC></FinInstnId></CdtrAgt><Purp><Cd>SALA</Cd></Purp>"
+	expected := payment.Details{DebtorName: "Jürgen Müller", DebtorAddress: "Weg, 1, DE", CreditorBIC: "PSSTFRPP", PurposeCode: "SALA"}
+	require.Equal(t, readOnlyPayment(t, addToTransaction(parties)).Details, expected)
+
+	withInvalidBIC := addToTransaction(strings.Replace(parties, "PSSTFRPP", "n/a", 1))
+	_, err := collectPayments(withInvalidBIC, euroOptions)
+	require.ErrorContains(t, err, "line 8: CdtrAgt/FinInstnId/BIC is not a BIC")
+	options := euroOptions
+	options.CarriesDetails = func() (bool, error) { return false, nil }
+	actual, err := collectPayments(withInvalidBIC, options)
+	require.NoError(t, err)
+	require.Equal(t, actual[0].Details == payment.Details{} && actual[0].HasOmittedDetails, true)
 }

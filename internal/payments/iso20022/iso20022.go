@@ -29,7 +29,7 @@ func ReadPayments(input io.Reader, options paymentfile.Options, visit func(payme
 	documents := newDocumentReader(paymentfile.NewTextReader(input))
 	reader := &pacsReader{
 		documents: documents, currency: options.Currency, dates: paymentfile.DateParser{GetToday: options.GetToday}, visit: visit,
-		shortensReferences: options.ShortensReferences, layout: &transferLayout,
+		shortensReferences: options.ShortensReferences, carriesDetails: options.CarriesDetails, layout: &transferLayout,
 	}
 	checker := newElementChecker(reader, options)
 	if err := walkXML(documents, checker); err != nil {

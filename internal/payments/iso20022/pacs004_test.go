@@ -131,7 +131,7 @@ func TestMemberThatIsAPartyOfTheOriginalIsItsOwnAgent(t *testing.T) {
 }
 
 func TestReturnMayCopyTheAgentOfAStatement(t *testing.T) {
-	agent := FormatAgent("DbtrAgt", 2)
+	agent := FormatAgent("DbtrAgt", 2, "")
 	const clearingSystem = "<ClrSysId><Prtry>VIEWSYNC</Prtry></ClrSysId>"
 	for element, expected := range map[string]optionalMember{
 		agent: {2, true},
@@ -142,5 +142,5 @@ func TestReturnMayCopyTheAgentOfAStatement(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, optionalMember{returns[0].Original.Member, returns[0].Original.HasMember}, expected)
 	}
-	require.Equal(t, readOnlyPayment(t, addToTransaction(FormatAgent("CdtrAgt", 2))).CreditorMember, 2)
+	require.Equal(t, readOnlyPayment(t, addToTransaction(FormatAgent("CdtrAgt", 2, ""))).CreditorMember, 2)
 }

@@ -131,6 +131,7 @@ type pacsReader struct {
 	dates              paymentfile.DateParser
 	visit              func(paymentfile.Payment) error
 	shortensReferences bool
+	carriesDetails     func() (bool, error)
 
 	layout       *messageLayout
 	messageName  string
@@ -138,6 +139,7 @@ type pacsReader struct {
 	// messageDepth is the length of the path of the open message, or zero.
 	messageDepth     int
 	fields           [fieldCount]xmlField
+	details          detailFields
 	transactionLine  int
 	transactionCount int
 	totalAmount      int64
@@ -150,6 +152,7 @@ func (r *pacsReader) startElement(path []string, attributes []xml.Attr, line int
 	switch {
 	case name == r.layout.transactionElement && r.messageDepth > 0 && len(path) == r.messageDepth+1:
 		clear(r.fields[instructionIDField:])
+		r.details = detailFields{}
 		r.transactionLine, r.hasUnreadRemittance = line, false
 	case name == r.layout.transactionElement:
 		return paymentfile.NewError(line, name, "is not directly inside %s, expected a %s message", r.layout.element, r.layout.name)
@@ -201,6 +204,9 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	}
 	index := r.layout.findField(relativePath)
 	if index < 0 {
+		if relativePath[0] == transferLayout.transactionElement {
+			r.details.addElement(relativePath[1:], text, line)
+		}
 		// CdtrRefInf/Tp only classifies the reference.
 		isRemittance := len(relativePath) > 1 && relativePath[1] == "RmtInf" && !slices.Contains(relativePath, "CdtrRefInf")
 		r.hasUnreadRemittance = r.hasUnreadRemittance || isRemittance && len(bytes.TrimSpace(text)) > 0
@@ -283,6 +289,10 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 	if err := r.checkReferenceLength(reference); err != nil {
 		return paymentfile.Payment{}, err
 	}
+	hasOmittedDetails, err := r.readDetails(&transfer)
+	if err != nil {
+		return paymentfile.Payment{}, err
+	}
 	isShortened := transfer.Reference != reference.text || !strings.Contains(reference.text, r.fields[creditorReferenceField].text) || r.hasUnreadRemittance
 	row := paymentfile.Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: isShortened, Original: paymentfile.OriginalIDs{
 		MessageID:     r.fields[messageIDField].text,
@@ -292,6 +302,7 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 		TransactionID: r.fields[transactionIDField].text,
 		UETR:          r.fields[uetrField].text,
 	}}
+	row.HasOmittedDetails = hasOmittedDetails
 	row.IDError = paymentfile.CheckNewID(id.text, id.line, id.name)
 	r.documents.setMisreadIDs(&row, id.markup, func(text string) string { return text })
 	return row, nil

@@ -57,6 +57,8 @@ type Payment struct {
 	Original OriginalIDs
 	// HasShortenedReference means that the reference lacks a part of the remittance information.
 	HasShortenedReference bool
+	// HasOmittedDetails means that the payment lacks the parties of its message. See Options.CarriesDetails.
+	HasOmittedDetails bool
 	// HasVersion3Member means that CreditorMember is under a heading that a program of protocol version 2 ignored.
 	HasVersion3Member bool
 	// MisreadID is the ID that a program before protocol version 4 read from the same file. It is empty if that equals ID.
@@ -96,4 +98,7 @@ type Options struct {
 	ExpectedSum   *int64
 	// GetToday returns the business day. A later settlement date is refused. It is called only for a file with a date.
 	GetToday func() (payment.Date, error)
+	// CarriesDetails reports whether the cluster has reached payment.CompactVersion. Otherwise the parties of a pacs.008 are
+	// not read. It is called only for a message that has some.
+	CarriesDetails func() (bool, error)
 }

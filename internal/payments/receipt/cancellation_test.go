@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/chaintest"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -31,7 +32,7 @@ func TestReceiptShowsTheCancelledPaymentInBothForms(t *testing.T) {
 	for version, reason := range map[uint8]payment.Reason{4: payment.ReasonInvalidAmount, 5: payment.ReasonCancelled} {
 		cancellation, err := payment.AppendCancellation(nil, encodeRent(t), version)
 		require.NoError(t, err)
-		document := issueEntryReceipt(t, chain, cancellation, payment.Result{Reason: reason}, api.DecodeEntry)
+		document := issueEntryReceipt(t, chain, cancellation, payment.Result{Reason: reason}, decodePublicEntry)
 		require.Equal(t, strings.Contains(document, `"amount":"12.50","currency":"EUR","reference":"rent","status":"rejected","reason":"cancelled"`), true)
 		requireValidity(t, chain.Genesis, document, true)
 		requireValidity(t, chain.Genesis, strings.Replace(document, "cancelled", "invalid_amount", 1), false)
@@ -55,4 +56,8 @@ func TestReceiptsThatOnlyEarlierReleasesIssueStillVerify(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, decoded.IsFinal(), test.isFinal)
 	}
+}
+
+func decodePublicEntry(entry *query.Entry, currency payment.Currency) (*api.OrderedPayment, error) {
+	return api.DecodeEntry(entry, currency, payment.NoKeys{})
 }

@@ -3,11 +3,13 @@
 package receipt
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -20,6 +22,8 @@ const format1Version = 1
 type Receipt struct {
 	Payment api.OrderedPayment `json:"payment"`
 	query.Receipt
+	// EnvelopeKey is the envelope.PaymentKey of the payment in hexadecimal, if the issuer has it.
+	EnvelopeKey string `json:"envelope_key,omitempty"`
 
 	// isProvisional is set by Verify. See IsFinal.
 	isProvisional bool
@@ -57,8 +61,15 @@ func (r *Receipt) Verify(known *protocol.Epochs, currency payment.Currency) (epo
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := api.DecodeEntry(entry, currency)
-	literal, _ := decodeLiteralEntry(entry, currency) // It is nil for a cancellation of protocol version 5.
+	opener, err := r.getOpener()
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := api.DecodeEntry(entry, currency, opener)
+	if outcome != nil && outcome.Envelope == payment.EnvelopeUnreadable.String() {
+		return nil, errors.New("envelope_key does not open the payment's envelope")
+	}
+	literal, _ := decodeLiteralEntry(entry, currency) // It is nil for an instruction of protocol version 5.
 	if err != nil || !r.showsPayment(outcome) && !r.showsPayment(literal) {
 		return nil, errors.New("the signatures do not attest this payment in the form that a gateway writes")
 	}
@@ -83,7 +94,7 @@ func decodeLiteralEntry(entry *query.Entry, currency payment.Currency) (*api.Ord
 	if err := errors.Join(instruction.Decode(entry.Instruction), resultErr); err != nil {
 		return nil, err
 	}
-	isTransfer := instruction.Kind == payment.KindTransfer && !instruction.IsCancellation
+	isTransfer := instruction.Kind == payment.KindTransfer && instruction.Version < payment.CancellationVersion
 	if !isTransfer || result.Reason == payment.ReasonNotPayingSession || result.GetFirstOutcome().Sequence != 0 {
 		return nil, errors.New("no earlier release shows this entry as a payment")
 	}
@@ -116,4 +127,34 @@ func encodeVersion1Entry(ordered *api.OrderedPayment, currency payment.Currency)
 		ID: ordered.ID, Debtor: ordered.Debtor, Creditor: ordered.Creditor, Amount: amount, Reference: ordered.Reference,
 	})
 	return entry, err
+}
+
+// DiscloseKey lets a verifier open the envelope of entry, if the receipt shows its content. Nobody can prove that an envelope is
+// unreadable without disclosing more than its key, so a receipt shows that one as sealed.
+func (r *Receipt) DiscloseKey(entry *query.Entry, keyring *envelope.Keyring) error {
+	if r.Payment.Envelope != "" {
+		r.Payment.Envelope = payment.EnvelopeSealed.String()
+		return nil
+	}
+	var instruction payment.Instruction
+	resolved := *entry
+	if _, _, err := api.DecodeTransfer(&resolved, &instruction); err != nil {
+		return err
+	}
+	key, exists, err := keyring.FindPaymentKey(resolved.Instruction, &instruction)
+	if exists {
+		r.EnvelopeKey = hex.EncodeToString(key[:])
+	}
+	return err
+}
+
+func (r *Receipt) getOpener() (payment.Opener, error) {
+	if r.EnvelopeKey == "" {
+		return payment.NoKeys{}, nil
+	}
+	key, err := hex.DecodeString(r.EnvelopeKey)
+	if err != nil || len(key) != len(envelope.PaymentKey{}) {
+		return nil, errors.New("envelope_key is not 64 hexadecimal digits")
+	}
+	return (*envelope.PaymentKey)(key), nil
 }

@@ -31,7 +31,7 @@ func newReceipt(t testing.TB, result payment.Result) (*protocol.Committee, strin
 
 // issueReceipt returns a receipt that replicas 1, 2 and 4 signed in the latest epoch of chain.
 func issueReceipt(t testing.TB, chain *chaintest.Chain, result payment.Result) string {
-	return issueEntryReceipt(t, chain, encodeRent(t), result, api.DecodeEntry)
+	return issueEntryReceipt(t, chain, encodeRent(t), result, decodePublicEntry)
 }
 
 func encodeRent(t testing.TB) []byte {

@@ -12,6 +12,7 @@ import (
 // booking is one debit or one credit. A transfer between two accounts of the member makes one of each.
 type booking struct {
 	payment.Transfer
+	envelope payment.EnvelopeState
 	isCredit bool
 	// kind is the name of the transfer's purpose, or "reassignment".
 	kind string
@@ -66,7 +67,7 @@ func (d *entryDecoder) getBalanceChange() int64 {
 // copyBooking returns the entry that decodeEntry has just selected.
 func (d *entryDecoder) copyBooking(entry *query.Entry) booking {
 	return booking{
-		Transfer: d.instruction.CopyTransfer(), kind: d.instruction.Purpose.String(),
+		Transfer: d.instruction.CopyTransfer(), envelope: d.instruction.Envelope.State, kind: d.instruction.Purpose.String(),
 		position: api.Position{Sequence: entry.Sequence, Index: entry.Index}, time: entry.Time.ToTime(),
 		debtorMember: d.debtorMember, creditorMember: d.creditorMember,
 	}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/iso20022"
@@ -21,6 +23,9 @@ const (
 	camt053Namespace = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"
 	// maxISOAmount has the 18 digits that the schema allows.
 	maxISOAmount = 999_999_999_999_999_999
+	// An address has at most seven lines.
+	addressLineLength   = 70
+	maxISOAddressLength = 7 * addressLineLength
 )
 
 // camtEncoder writes one Stmt, whose account is the sum of the member's accounts, with one Ntry on each line.
@@ -110,12 +115,15 @@ func (e *camtEncoder) writeDetails(b *booking, position string) {
 	writeReference("TxId", cmp.Or(b.TransactionID, b.ID), iso20022.IsISOIdentifier)
 	e.writeText(position, "ClrSysRef")
 	e.writeMarkup("</Refs><RltdPties>")
+	e.writeParty(b.DebtorName, b.DebtorAddress, "Dbtr")
 	e.writeAccount(b.Debtor, "DbtrAcct")
+	e.writeParty(b.CreditorName, b.CreditorAddress, "Cdtr")
 	e.writeAccount(b.Creditor, "CdtrAcct")
 	e.writeMarkup("</RltdPties><RltdAgts>")
-	e.writeMarkup(iso20022.FormatAgent("DbtrAgt", b.debtorMember))
-	e.writeMarkup(iso20022.FormatAgent("CdtrAgt", b.creditorMember))
+	e.writeMarkup(iso20022.FormatAgent("DbtrAgt", b.debtorMember, b.DebtorBIC))
+	e.writeMarkup(iso20022.FormatAgent("CdtrAgt", b.creditorMember, b.CreditorBIC))
 	e.writeMarkup("</RltdAgts>")
+	e.writeText(b.PurposeCode, "Purp", "Cd")
 	e.writeText(b.Reference, "RmtInf", "Ustrd")
 	if b.Purpose == payment.PurposeReturn {
 		e.writeMarkup("<RtrInf>")
@@ -126,20 +134,43 @@ func (e *camtEncoder) writeDetails(b *booking, position string) {
 	if b.ExpiresAt != 0 {
 		information = append(information, "XpryDtTm "+b.ExpiresAt.String())
 	}
+	if b.envelope != payment.EnvelopeAbsent {
+		information = append(information, "envelope "+b.envelope.String())
+	}
 	e.writeText(strings.Join(information, "; "), "AddtlTxInf")
 	e.writeNonXMLFields(b)
 	e.writeMarkup("</TxDtls></NtryDtls>")
 }
 
-// writeNonXMLFields repeats, with escapes, each field in which writeText has replaced a character by U+FFFD.
-// The escapes could exceed the maximum length of any other element.
+// writeParty writes as much of address as the schema allows.
+func (e *camtEncoder) writeParty(name, address, role string) {
+	if name == "" && address == "" {
+		return
+	}
+	e.writeMarkup("<", role, "><Pty>")
+	e.writeText(name, "Nm")
+	if address != "" {
+		characters := []rune(address)
+		e.writeMarkup("<PstlAdr>")
+		for line := range slices.Chunk(characters[:min(len(characters), maxISOAddressLength)], addressLineLength) {
+			e.writeText(string(line), "AdrLine")
+		}
+		e.writeMarkup("</PstlAdr>")
+	}
+	e.writeMarkup("</Pty></", role, ">")
+}
+
+// writeNonXMLFields repeats, with escapes, each field in which writeText has replaced a character by U+FFFD, and an address
+// that writeParty has cut. The escapes could exceed the maximum length of any other element.
 func (e *camtEncoder) writeNonXMLFields(b *booking) {
 	for _, field := range []struct{ name, text string }{
 		{"id", b.ID}, {"debtor", b.Debtor}, {"creditor", b.Creditor}, {"reference", b.Reference},
 		{"end_to_end_id", b.EndToEndID}, {"instruction_id", b.InstructionID}, {"transaction_id", b.TransactionID},
 		{"original_id", b.Original.ID}, {"return_reason", b.Original.ReturnReason},
+		{"debtor_name", b.DebtorName}, {"debtor_address", b.DebtorAddress}, {"purpose_code", b.PurposeCode},
+		{"creditor_name", b.CreditorName}, {"creditor_address", b.CreditorAddress},
 	} {
-		if !iso20022.IsXMLText(field.text) {
+		if !iso20022.IsXMLText(field.text) || utf8.RuneCountInString(field.text) > maxISOAddressLength {
 			e.writeMarkup("<SplmtryData>")
 			e.writeText(field.name, "PlcAndNm")
 			e.writeText(iso20022.EscapeNonXMLText(field.text), "Envlp", "EscapedText")

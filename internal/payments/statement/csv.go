@@ -12,16 +12,18 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-var csvColumns = []string{
+var csvColumns = append([]string{
 	"entry", "date", "currency", "balance", "amount", "purpose", "id", "sequence", "index", "time",
 	"debtor", "creditor", "debtor_member", "creditor_member", "reference", "uetr", "end_to_end_id", "original_id", "original_position",
 	"expires_at",
-}
+}, csvfile.DetailColumns...)
 
 type csvEncoder struct {
 	*summary
 	rows     *csvfile.Writer
 	dateText string
+	// row is the buffer of writeBooking.
+	row []string
 }
 
 func newCSVEncoder(s *summary, output io.Writer) *csvEncoder {
@@ -54,9 +56,11 @@ func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
 	if b.Purpose == payment.PurposeReturn {
 		originalPosition = formatOriginalPosition(&b.Original)
 	}
-	return e.rows.WriteRow(side, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balanceAfter), e.Currency.FormatAmount(b.Amount),
+	e.row = append(e.row[:0], side, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balanceAfter), e.Currency.FormatAmount(b.Amount),
 		b.kind, b.ID, sequence, index, paymentfile.FormatTime(b.time), b.Debtor, b.Creditor, paymentfile.FormatMember(b.debtorMember), paymentfile.FormatMember(b.creditorMember),
 		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition, b.ExpiresAt.String())
+	e.row = csvfile.AppendDetails(e.row, &b.Details, b.envelope)
+	return e.rows.WriteRow(e.row...)
 }
 
 func (e *csvEncoder) writeCursor(cursor string) error { return e.writeShortRow("cursor", cursor) }

@@ -39,7 +39,7 @@ func (h *history) describePayments(blocks blockRange, readEntries entryReadFunc,
 			return err.Error()
 		}
 		for index := range entries {
-			if ordered, _ := api.DecodeEntry(&entries[index], euro); isSelected(ordered) {
+			if ordered, _ := api.DecodeEntry(&entries[index], euro, payment.NoKeys{}); isSelected(ordered) {
 				fmt.Fprintln(&lines, ordered.Position, ordered.ID, ordered.Status)
 			}
 		}

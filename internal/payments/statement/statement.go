@@ -49,6 +49,8 @@ type Request struct {
 	Member   protocol.MemberID
 	Date     payment.Date
 	Format   Format
+	// Opener holds the keys of Member.
+	Opener payment.Opener
 	// Cursor, unless it is empty, selects the rest of a statement that was interrupted.
 	Cursor string
 	// HasCursorLines adds a line with a cursor to each write.
@@ -128,6 +130,11 @@ func (s *summary) formatChunk(next chunk) (formattedChunk, error) {
 		var current booking
 		for index := 0; index < len(next.entries) && err == nil; index++ {
 			decoder.decodeEntry(&next.entries[index])
+			if decoder.instruction.Envelope.State == payment.EnvelopeSealed {
+				if err := s.Opener.OpenEnvelope(next.entries[index].Instruction, &decoder.instruction); err != nil {
+					return err
+				}
+			}
 			if current = decoder.copyBooking(&next.entries[index]); current.debtorMember == int(s.Member) {
 				balance -= current.Amount
 				err = formatted.writeBooking(&current, balance)

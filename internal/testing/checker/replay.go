@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
 // replay executes a log from genesis with the checker's own session rule and ledger.
@@ -94,7 +95,9 @@ func (r *replay) executeRequest(request *protocol.Request, at position, storedRe
 	if isRefused {
 		r.violations.Add(Unrequested, "%s executed although its client was told that it was refused", describeRequest())
 	}
-	if !isUnsaved {
+	// Like a vote, the handover of a rotation comes from the member's command, which records no client history.
+	isHandover := request.InstructionCount == 1 && r.ledger.instruction.Kind == payment.KindHandOverKey
+	if !isUnsaved && !isHandover {
 		r.groups.addRequest(&executedRequest{
 			key: uint32(request.Key), session: request.Session, number: request.Number, digest: request.Digest,
 			position: at, instructions: request.Payload, results: r.results,

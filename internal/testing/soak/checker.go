@@ -36,6 +36,7 @@ type streamChecker struct {
 	// ledger and instruction belong to the caller of addEntry.
 	ledger      *checker.StreamLedger
 	instruction payment.Instruction
+	keyrings    [memberCount]payment.Opener
 
 	mutex      sync.Mutex
 	batches    [memberCount][]batchState
@@ -101,7 +102,12 @@ func (c *streamChecker) addEntry(entry *client.Entry) {
 		return
 	}
 	state.executedMask[offset/64] |= bit
-	state.historySum += hashOutcome(entry.Instruction, entry.Sequence, int(entry.Index), result.Reason)
+	// A gateway signs another layout, with an envelope.
+	if c.instruction.Envelope.State != payment.EnvelopeAbsent {
+		_ = c.keyrings[entry.Member].OpenEnvelope(entry.Instruction, &c.instruction) // An envelope that stays sealed changes the hash.
+	}
+	content, _ := payment.AppendTransfer(nil, c.instruction.CopyTransfer()) // A decoded transfer is valid.
+	state.historySum += hashOutcome(content, entry.Sequence, int(entry.Index), result.Reason)
 	c.counts.Executed++
 }
 

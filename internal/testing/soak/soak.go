@@ -13,9 +13,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/checker"
 	"mirova.example/viewsync/internal/tools/bench"
+	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -108,6 +112,12 @@ func (r *runner) startCluster(onExit func(int, error)) error {
 		return err
 	}
 	r.checker.ledger = checker.NewStreamLedger(r.replicas.Config.GetEpochs().Latest(), r.AccountCount, checker.LedgerRules(rules))
+	for member := range r.checker.keyrings {
+		r.checker.keyrings[member], err = loadKeyring(config.GetReplicaPath(r.replicas.Directory, member))
+		if err != nil {
+			return err
+		}
+	}
 	if r.generator, err = bench.NewTransferGenerator(r.replicas.Config); err != nil {
 		return err
 	}
@@ -150,4 +160,18 @@ func (r *runner) runLoad(ctx context.Context, result *Result) error {
 	defer cancel()
 	_, err := r.replicas.WaitForAgreement(ctx)
 	return err
+}
+
+// loadKeyring returns the keyring of a member that never rotates its keys.
+func loadKeyring(path string) (payment.Opener, error) {
+	directory, err := config.LoadDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	epochs := directory.Cluster.GetEpochs()
+	return envelope.NewKeyring(envelope.Config{
+		ClusterID: epochs.Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID), FindPrivateKey: directory.FindKey,
+		Keys:        &envelope.EpochDirectory{GetEpochs: func() *protocol.Epochs { return epochs }},
+		QueryLedger: func([]byte) ([]byte, error) { return payment.EncodeHandovers(nil), nil },
+	}), nil
 }

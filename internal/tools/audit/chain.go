@@ -37,6 +37,8 @@ type chainReader struct {
 	// proven holds the epochs that stored proofs establish, and derived adds those that the headers read so far do.
 	proven  *protocol.Epochs
 	derived atomic.Pointer[protocol.Epochs]
+	// onEpochs is Replica.OnEpochs.
+	onEpochs func(*protocol.Epochs)
 	// previous is the last entry read, or nil.
 	previous *entry
 	// archivedGaps holds the unpruned sequences that are read from the archive.
@@ -45,19 +47,30 @@ type chainReader struct {
 	allowsMissingResults bool
 }
 
-func newChainReader(ctx context.Context, known *protocol.Epochs, log *storage.Store, objects archive.ObjectStore) (*chainReader, error) {
+func (r *Replica) newChainReader(ctx context.Context, log *storage.Store) (*chainReader, error) {
+	known := r.getKnownEpochs()
 	genesis := known.GetCommittee(0)
-	archived, err := archive.OpenUnverified(ctx, objects, genesis.ClusterID)
+	archived, err := archive.OpenUnverified(ctx, r.Archive, genesis.ClusterID)
 	if err != nil {
 		return nil, err
 	}
-	c := &chainReader{log: log, archived: archived}
+	c := &chainReader{log: log, archived: archived, onEpochs: r.OnEpochs}
 	proofs, err := c.readEpochProofs(ctx, genesis)
 	if err == nil {
 		c.proven, err = known.VerifyAndAppend(proofs...)
 	}
-	c.derived.Store(c.proven)
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	c.setDerived(c.proven)
+	return c, nil
+}
+
+func (c *chainReader) setDerived(epochs *protocol.Epochs) {
+	c.derived.Store(epochs)
+	if c.onEpochs != nil {
+		c.onEpochs(epochs)
+	}
 }
 
 func (c *chainReader) readEpochProofs(ctx context.Context, genesis *protocol.Committee) ([]*protocol.EpochProof, error) {
@@ -198,7 +211,7 @@ func (c *chainReader) followEpoch(committee *protocol.Committee, header *protoco
 	case next != nil && (header.Sequence >= next.Base.Sequence || header.Change != nil) && header.Hash != next.Base.Hash:
 		return fmt.Errorf("block %d contradicts the end of epoch %d at block %d", header.Sequence, header.Epoch, next.Base.Sequence)
 	case next == nil && header.Change != nil:
-		c.derived.Store(epochs.Append(&protocol.EpochProof{Last: header}))
+		c.setDerived(epochs.Append(&protocol.EpochProof{Last: header}))
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type Replica struct {
 	SkipsArchivedGaps bool
 	// OnProgress, if it is not nil, is called after each block.
 	OnProgress func(sequence, last protocol.Sequence)
+	// OnEpochs, if it is not nil, gets the known epochs before OnExecuted gets a block of the latest.
+	OnEpochs func(*protocol.Epochs)
 	// OnExecuted, if it is not nil, is called after an audit has executed a block. For a block up to the snapshot from
 	// which execution starts, it gets the stored results, and the application has that snapshot's state. An error ends the audit.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
@@ -114,7 +116,7 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	if !recovery.Intact && recovery.LastCommitted == 0 {
 		return nil, fmt.Errorf("log is empty or lost: %w", storage.ErrNotFound)
 	}
-	chain, err := newChainReader(ctx, r.getKnownEpochs(), store, r.Archive)
+	chain, err := r.newChainReader(ctx, store)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +166,7 @@ func (r *Replica) findFirstSequence(store *storage.Store, archived storage.Range
 // VerifyArchive audits the archive alone, like VerifyReplica, up to its last certified block. It executes
 // the blocks only if the archive starts at genesis. It starts after the last gap that OfflineThrough covers.
 func (r *Replica) VerifyArchive(ctx context.Context, app application.Application) (*Report, error) {
-	chain, err := newChainReader(ctx, r.getKnownEpochs(), nil, r.Archive)
+	chain, err := r.newChainReader(ctx, nil)
 	if err != nil {
 		return nil, err
 	}

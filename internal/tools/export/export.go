@@ -22,6 +22,7 @@ type Exporter struct {
 	OrderBarrier func(context.Context) (protocol.Sequence, error)
 	Currency     payment.Currency
 	MemberNames  []string
+	Opener       payment.Opener
 	// Timeout bounds each wait for the replica to connect, catch up or backfill a block.
 	Timeout time.Duration
 }

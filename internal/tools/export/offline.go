@@ -20,6 +20,7 @@ type OfflineExporter struct {
 	Ledger      *ledger.Ledger
 	Currency    payment.Currency
 	MemberNames []string
+	Opener      payment.Opener
 }
 
 // WriteAccounts writes every account as of the replica's last committed block, once the audit has passed.
@@ -59,7 +60,7 @@ func (e *OfflineExporter) WritePayments(ctx context.Context, output io.Writer, s
 		if err != nil {
 			return err
 		}
-		return writePayments(rows, entries, e.Currency, replica.Committee.ClusterID)
+		return writePayments(rows, entries, e.Currency, replica.Committee.ClusterID, e.Opener)
 	}
 	report, err := replica.VerifyAfterGaps(ctx, e.Ledger)
 	day := &payment.Day{}

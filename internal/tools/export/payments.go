@@ -19,10 +19,10 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-var paymentColumns = []string{
+var paymentColumns = append([]string{
 	"sequence", "index", "member", "id", "debtor", "creditor", "amount", "status", "reason", "time", "debtor_member", "creditor_member", "reference", "purpose",
 	"date", "uetr", "end_to_end_id", "instruction_id", "transaction_id", "expected_creditor_member", "checksum", "expires_at", "requires_acceptance",
-}
+}, csvfile.DetailColumns...)
 
 // Selection names the blocks First through Last that belong to the business day Date. A zero field excludes no block.
 type Selection struct {
@@ -103,16 +103,20 @@ func (e *Exporter) formatPage(blocks []protocol.ExecutedBlock) ([]byte, error) {
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(entries)))
 	rows := csvfile.NewWriter(buffer)
-	err = cmp.Or(writePayments(rows, entries, e.Currency, e.Reader.GetEpochs().Latest().ClusterID), rows.Flush())
+	err = cmp.Or(writePayments(rows, entries, e.Currency, e.Reader.GetEpochs().Latest().ClusterID, e.Opener), rows.Flush())
 	return buffer.Bytes(), err
 }
 
-func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash) error {
+func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment.Currency, clusterID protocol.Hash, opener payment.Opener) error {
 	var instruction payment.Instruction
+	row := make([]string, 0, len(paymentColumns))
 	for index := range entries {
 		entry := &entries[index]
 		result, isPayment, err := api.DecodeTransfer(entry, &instruction)
 		if isPayment {
+			if err := opener.OpenEnvelope(entry.Instruction, &instruction); err != nil {
+				return err
+			}
 			if result.Reason != payment.ReasonNone {
 				result.CreditorMember = payment.NoMember
 			}
@@ -125,12 +129,13 @@ func writePayments(rows *csvfile.Writer, entries []query.Entry, currency payment
 			if result.IsRecorded() {
 				checksum = csvfile.ComputeExportChecksum(clusterID, int(entry.Member), api.Position{Sequence: entry.Sequence, Index: entry.Index}, &transfer)
 			}
-			err = rows.WriteRow(formatInteger(entry.Sequence), formatInteger(entry.Index), formatInteger(entry.Member),
+			row = append(row[:0], formatInteger(entry.Sequence), formatInteger(entry.Index), formatInteger(entry.Member),
 				transfer.ID, transfer.Debtor, transfer.Creditor, currency.FormatAmount(transfer.Amount), result.Reason.Status(), result.Reason.String(),
 				paymentfile.FormatTime(entry.Time.ToTime()), paymentfile.FormatMember(debtorMember), paymentfile.FormatMember(creditorMember),
 				transfer.Reference, transfer.Purpose.String(),
 				transfer.Date.String(), transfer.UETR, transfer.EndToEndID, transfer.InstructionID, transfer.TransactionID, expectedMember, checksum,
 				transfer.ExpiresAt.String(), paymentfile.FormatRequiresAcceptance(transfer.RequiresAcceptance))
+			err = rows.WriteRow(csvfile.AppendDetails(row, &transfer.Details, instruction.Envelope.State)...)
 		}
 		if err != nil {
 			return err

@@ -66,6 +66,7 @@ func newExporter(t *testing.T, missing protocol.Sequence) (exporter *Exporter, r
 		}
 	}
 	return &Exporter{
+		Opener: payment.NoKeys{},
 		Reader: query.NewReplicaReader(protocol.NewEpochs(committee), transport, 0), Currency: payment.Currency{Exponent: 2}, Timeout: time.Second,
 		OrderBarrier: func(context.Context) (protocol.Sequence, error) { return lastSequence, nil },
 	}, rows

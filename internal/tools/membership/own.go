@@ -40,13 +40,13 @@ func lockKeys(path string) (io.Closer, error) {
 }
 
 // PrepareKeys writes the key files that the next RotateKeys puts in force.
-func (m *Member) PrepareKeys() error {
+func (m *Member) PrepareKeys(ctx context.Context) error {
 	lock, err := lockKeys(m.directory.Path)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if _, err := m.installKeys(); err != nil {
+	if _, err := m.installKeys(ctx); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(m.getMarkerPath()); err != nil {
@@ -74,7 +74,7 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 	}
 	hasNextKeys := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return config.IsNextKeyFileName(entry.Name()) })
 	isPrepared := hasNextKeys && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == unpreparedMarkerName })
-	installedCount, err := m.installKeys()
+	installedCount, err := m.installKeys(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -135,13 +135,16 @@ func (m *Member) enactNextKeys(ctx context.Context) error {
 	if err := m.enactOwnChange(ctx, change, keys[:]...); err != nil {
 		return err
 	}
-	_, err = m.installKeys()
+	_, err = m.installKeys(ctx)
 	return err
 }
 
-func (m *Member) installKeys() (installedCount int, _ error) {
+func (m *Member) installKeys(ctx context.Context) (installedCount int, _ error) {
 	self := m.ListMembers()[m.GetID()]
 	if err := m.SaveEpochs(); err != nil {
+		return 0, err
+	}
+	if err := m.handOverInstalledKey(ctx); err != nil {
 		return 0, err
 	}
 	return m.directory.InstallKeys(self.Member)

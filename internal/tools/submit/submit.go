@@ -28,6 +28,8 @@ type File struct {
 	PaymentCount int
 	// ShortenedCount is the number of payments with a shortened reference.
 	ShortenedCount int
+	// OmittedDetailsCount is the number of payments with paymentfile.Payment.HasOmittedDetails.
+	OmittedDetailsCount int
 
 	input   io.ReadSeeker
 	options paymentfile.Options
@@ -53,6 +55,9 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 	err = file.readPayments(func(next paymentfile.Payment) error {
 		if next.HasShortenedReference {
 			file.ShortenedCount++
+		}
+		if next.HasOmittedDetails {
+			file.OmittedDetailsCount++
 		}
 		file.PaymentCount++
 		file.hasMisreadID = file.hasMisreadID || hasMisreadID(&next)

@@ -39,7 +39,7 @@ func (s *sender) lookUpVersion2Outcome(ctx context.Context, row *paymentfile.Pay
 	savedInstruction, _ := saved.EncodeInstruction(s.currency)
 	transfer := row.Transfer
 	transfer.CreditorMember, transfer.HasCreditorMember = 0, false
-	rowInstruction, err := payment.AppendTransfer(nil, transfer)
+	rowInstruction, err := payment.AppendUnsealedTransfer(nil, transfer)
 	if err == nil && payment.HasSameContent(savedInstruction, rowInstruction) {
 		repeat = new(saved.GetRepeatOutcome())
 	}

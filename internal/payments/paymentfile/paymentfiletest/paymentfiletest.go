@@ -25,8 +25,9 @@ var Today = payment.GetDate(time.Date(2027, 1, 13, 0, 0, 0, 0, time.UTC))
 
 // EuroOptions describes member 0 of a cluster in EUR.
 var EuroOptions = paymentfile.Options{
-	Currency: payment.Currency{Code: "EUR", Exponent: 2},
-	GetToday: func() (payment.Date, error) { return Today, nil },
+	Currency:       payment.Currency{Code: "EUR", Exponent: 2},
+	GetToday:       func() (payment.Date, error) { return Today, nil },
+	CarriesDetails: func() (bool, error) { return true, nil },
 }
 
 // Reader is the function ReadPayments of a format.

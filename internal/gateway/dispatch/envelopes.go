@@ -1,0 +1,85 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+// ErrMisaddressed is the result of Run after payment.ReasonWrongEnvelopeKey. The ledger has then stopped the session, so the
+// next term executes the remaining rows in their order.
+var ErrMisaddressed = errors.New("a creditor has another owner than the gateway knew")
+
+// Sealer turns the transfers of rows into those that are signed. It is safe for concurrent use.
+type Sealer interface {
+	// SealTransfers replaces each element of transfers. It may wait for replicas.
+	SealTransfers(ctx context.Context, transfers [][]byte) error
+	// InvalidateOwners follows a result of payment.ReasonWrongEnvelopeKey in the block at sequence.
+	InvalidateOwners(sequence protocol.Sequence)
+}
+
+// sealOperations sets sealed of each transfer that may execute, from payment.CompactVersion on.
+func (t *Term) sealOperations(operations []*operation) error {
+	if t.config.GetVersion() < payment.CompactVersion {
+		return nil
+	}
+	transfers := make([][]byte, 0, len(operations))
+	for _, current := range operations {
+		if current.needsSealing() {
+			transfers = append(transfers, current.data)
+		}
+	}
+	if len(transfers) == 0 {
+		return nil
+	}
+	if err := t.config.Sealer.SealTransfers(t.lifetime, transfers); err != nil {
+		if t.lifetime.Err() != nil {
+			return ErrTermEnded
+		}
+		return fmt.Errorf("%w: %w", ErrFieldUnavailable, err)
+	}
+	for _, current := range operations {
+		if current.needsSealing() {
+			current.sealed = transfers[0]
+			transfers = transfers[1:]
+		}
+	}
+	return nil
+}
+
+func (o *operation) needsSealing() bool {
+	return o.kind == payment.KindTransfer && o.mayExecute() && !o.isWithdrawn
+}
+
+// getSignedForm returns the operation's own instruction as the ledger gets it.
+func (o *operation) getSignedForm() []byte {
+	if o.sealed != nil {
+		return o.sealed
+	}
+	return o.data
+}
+
+// openRecord returns a copy of record, which may be nil, that has Opened.
+func (m *ReadMonitor) openRecord(record *outgoingindex.Record) (*outgoingindex.Record, error) {
+	if record == nil {
+		return nil, nil
+	}
+	opened := *record
+	var err error
+	opened.Opened, err = payment.OpenTransfer(record.Instruction, m.opener)
+	return &opened, err
+}
+
+// mayRepeat reports whether only an envelope that the gateway cannot open could distinguish record from the row's transfer.
+func (r *Row) mayRepeat(record *outgoingindex.Record) bool {
+	if r.returnDigest == "" {
+		return payment.CompareContent(record.GetContent(), r.data) == payment.ContentUnknown
+	}
+	var recorded payment.Instruction
+	isReturn := recorded.Decode(record.GetContent()) == nil && recorded.Purpose == payment.PurposeReturn
+	return isReturn && recorded.Envelope.State != payment.EnvelopeAbsent
+}

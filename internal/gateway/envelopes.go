@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/sealing"
+	"mirova.example/viewsync/internal/payments/envelope"
+	"mirova.example/viewsync/payment"
+)
+
+// handoverTimeout bounds a query for the member's earlier keys.
+const handoverTimeout = 5 * time.Second
+
+// createSealer sets keyring and sealer.
+func (g *Gateway) createSealer(hasRealisticAccounts bool) {
+	g.keyring = envelope.NewKeyring(envelope.Config{
+		ClusterID: g.reader.GetEpochs().Latest().ClusterID, Member: g.member,
+		Keys: &envelope.EpochDirectory{GetEpochs: g.reader.GetEpochs}, FindPrivateKey: g.directory.FindKey,
+		QueryLedger: func(query []byte) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+			defer cancel()
+			return g.reader.QueryAgreedAnswer(ctx, query)
+		},
+	})
+	cluster := g.directory.Cluster
+	config := sealing.Config{
+		Member: g.member, Keyring: g.keyring, Ledger: g.reader,
+		Generator: payment.AccountGenerator{MemberCount: len(cluster.Replicas), IsRealistic: hasRealisticAccounts},
+	}
+	if !cluster.Genesis.HasFile() {
+		config.GeneratedCount = int(cluster.Genesis.AccountCount)
+	}
+	g.sealer = sealing.New(config)
+}

@@ -1,0 +1,63 @@
+package iso20022
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/payment"
+)
+
+// detailPaths maps an element of CdtTrfTxInf in pacs.008 to its name in payment.DetailNames. Versions before 3 call BICFI BIC.
+var detailPaths = map[string]string{
+	"Dbtr/Nm": "debtor_name", "Dbtr/PstlAdr": "debtor_address", "DbtrAgt/FinInstnId/BICFI": "debtor_bic", "DbtrAgt/FinInstnId/BIC": "debtor_bic",
+	"Cdtr/Nm": "creditor_name", "Cdtr/PstlAdr": "creditor_address", "CdtrAgt/FinInstnId/BICFI": "creditor_bic", "CdtrAgt/FinInstnId/BIC": "creditor_bic",
+	"Purp/Cd": "purpose_code",
+}
+
+// detailFields holds the elements of a transaction's payment.Details, in the order of payment.DetailNames.
+type detailFields [len(payment.DetailNames)]xmlField
+
+// addElement keeps the text of the element at path, which is relative to CdtTrfTxInf, if that is a detail. The parts of an
+// address, apart from its type, are joined by commas.
+func (d *detailFields) addElement(path []string, text []byte, line int) {
+	if len(path) > 2 && path[1] == "PstlAdr" && path[2] != "AdrTp" {
+		path = path[:2]
+	}
+	if len(text) == 0 || len(path) < 2 || len(path) > 3 {
+		return
+	}
+	name := strings.Join(path, "/")
+	index := slices.Index(payment.DetailNames[:], detailPaths[name])
+	if index < 0 {
+		return
+	}
+	field, value := &d[index], paymentfile.NormalizeSpaces(string(text))
+	switch {
+	case value == "":
+	case field.line == 0:
+		*field = xmlField{name: name, text: value, line: line}
+	case len(field.text) <= payment.MaxDetailsSize: // A longer text is refused anyway.
+		field.text += ", " + value
+	}
+}
+
+// readDetails sets the details of a transfer that is otherwise valid, if the cluster carries them.
+func (r *pacsReader) readDetails(transfer *payment.Transfer) (areOmitted bool, _ error) {
+	if r.details == (detailFields{}) {
+		return false, nil
+	}
+	if carriesDetails, err := r.carriesDetails(); !carriesDetails {
+		return true, err
+	}
+	for index, text := range transfer.ListFields() {
+		*text = r.details[index].text
+	}
+	cause, isInvalid := errors.AsType[*payment.FieldError](transfer.Validate())
+	if !isInvalid {
+		return false, nil
+	}
+	field := r.details[slices.Index(payment.DetailNames[:], cause.Field)]
+	return false, newRefusal(strings.Split(field.name, "/"), field.line, cause.Problem)
+}
