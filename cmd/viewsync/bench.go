@@ -62,6 +62,7 @@ refusal under overload is an answer.`,
 	flags.BoolVar(&f.isJSON, "json", false, "print the result as one line of JSON")
 	flags.BoolVar(&options.UsesGateways, "gateways", false, "send each request as one HTTP call to its member's gateway")
 	flags.BoolVar(&options.UsesPaymentStreams, "stream", false, "with --gateways, send each payment as a line of its member's payment stream")
+	flags.BoolVar(&options.IsInstant, "instant", false, "with --gateways, give each payment party details, a deadline of 7 s and its payee's acceptance")
 	flags.BoolVar(&options.MovesRealMoney, "move-real-money", false, "with --gateways, allow random payments outside a trial cluster; they cannot be undone")
 	flags.StringVar(&f.shard, "shard", "0/1", "I/N: be process I of N that share the load and have equal flags")
 	flags.StringVar(&f.startAt, "start-at", "", "begin at this time, in Unix seconds or RFC 3339")
@@ -153,6 +154,9 @@ Busiest firm  p50 %.1f ms, p99 %.1f ms
 Longest gap   %.1f ms
 `, result.Offered, result.Saved, result.Refused, result.Unknown, result.Wrong, result.SavedPerSecond, result.ElapsedSeconds,
 		result.P50Ms, result.P99Ms, result.P999Ms, result.MaxMs, result.BusiestMember.P50Ms, result.BusiestMember.P99Ms, result.LongestGapMs)
+	if err == nil && result.Reserved > 0 {
+		_, err = fmt.Fprintf(output, "Acceptance    %d reserved, %d left without a decision, %d timed out\n", result.Reserved, result.Undecided, result.TimedOut)
+	}
 	return errors.Join(err, result.Err())
 }
 

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"strconv"
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/bench"
 	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/payment"
 )
@@ -35,4 +37,16 @@ func TestRealisticLoadAgreesWithTheChecker(t *testing.T) {
 		t.Errorf("%d of 10000 payments were rejected, expected about 500", rejectedCount)
 	}
 	checkWithIndependentLedger(t, cluster, 1, 2, 3)
+}
+
+func TestInstantLoadIsDecidedAndLeavesNoReservation(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	output := requireSuccess(t, "bench", "--dir", c.Directory, "--gateways", "--instant", "--request-size", "1", "--rate", "100", "--duration", "1s", "--json")
+	var result bench.Result
+	require.NoError(t, json.Unmarshal([]byte(output), &result))
+	require.Equal(t, result.Saved, 100)
+	require.Equal(t, result.Reserved > result.Undecided+result.TimedOut, true)
+	for member := range 4 {
+		requireContains(t, c.runCommand(member, "position"), `"reserved": "0.00"`, `"acceptance_mode": "automatic"`)
+	}
 }

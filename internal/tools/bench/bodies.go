@@ -26,6 +26,14 @@ func appendRequestBody(body []byte, transfers []payment.Transfer, currency payme
 		body = appendPlainMember(body, `,"currency":`, currency.Code)
 		body = appendPlainMember(body, `,"reference":`, transfer.Reference)
 		body = appendPlainMember(body, `,"date":`, dateText)
+		if transfer.RequiresAcceptance {
+			body = appendPlainMember(body, `,"expires_at":`, transfer.ExpiresAt.String())
+			body = append(body, `,"requires_acceptance":true`...)
+			body = appendPlainMember(body, `,"debtor_name":`, transfer.DebtorName)
+			body = appendPlainMember(body, `,"creditor_name":`, transfer.CreditorName)
+			body = appendPlainMember(body, `,"debtor_address":`, transfer.DebtorAddress)
+			body = appendPlainMember(body, `,"creditor_address":`, transfer.CreditorAddress)
+		}
 		body = append(body, '}')
 	}
 	if isBatch {

@@ -43,6 +43,8 @@ type gatewaySender struct {
 	fencingToken atomic.Pointer[string]
 	// shedsLoad is Options.ShedsLoad.
 	shedsLoad bool
+	// isInstant is Options.IsInstant.
+	isInstant bool
 	// usesPaymentStream is Options.UsesPaymentStreams.
 	usesPaymentStream bool
 	// ctx ends when the sender closes.
@@ -96,12 +98,20 @@ func (g *Generator) openGatewayStreams(ctx context.Context) error {
 			}
 			opened.shedsLoad = g.options.ShedsLoad
 			senders[s.member] = opened
+			opened.isInstant = g.options.IsInstant
 			g.clients = append(g.clients, opened)
 			if g.options.UsesPaymentStreams {
 				if err := opened.startPaymentStream(); err != nil {
 					return fmt.Errorf("payment stream of member %d: %w", s.member, err)
 				}
 			}
+		}
+		if g.options.IsInstant && s.isFirstOfMember {
+			started, err := startPayee(ctx, g.getMemberDirectory(s.member))
+			if err != nil {
+				return fmt.Errorf("payee of member %d: %w", s.member, err)
+			}
+			g.clients = append(g.clients, started)
 		}
 		senders[s.member].share += s.share
 		s.sender, s.isConcurrent = senders[s.member], true
@@ -120,7 +130,11 @@ func (s *gatewaySender) Close() {
 func (*gatewaySender) getStatistics() client.Statistics { return client.Statistics{} }
 
 func (s *gatewaySender) getConnectionLimit() int64 {
-	return min(max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections)
+	limit := min(max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections)
+	if s.isInstant {
+		return instantConnectionFactor * limit
+	}
+	return limit
 }
 
 func (s *gatewaySender) trySend(transfers []payment.Transfer, onAnswer func(answer)) error {
@@ -173,10 +187,14 @@ func (s *gatewaySender) finishCall(call gatewayCall, outcomes []checkedOutcome, 
 	encoded := make([]byte, 0, resultCapacity*len(outcomes))
 	repeatedCount := 0
 	var previous api.Position
+	var instant instantCounts
 	for index := range outcomes {
 		outcome := &outcomes[index]
 		if call.isUnordered {
 			previous = api.Position{}
+		}
+		if s.isInstant {
+			instant.addOutcome(outcome, call.transfers[index].ID)
 		}
 		if outcome.isConsistent && previous.Precedes(outcome.position) {
 			start := len(encoded)
@@ -191,5 +209,5 @@ func (s *gatewaySender) finishCall(call gatewayCall, outcomes []checkedOutcome, 
 			s.businessDay.Store(day)
 		}
 	}
-	call.onAnswer(answer{result: client.Result{Results: results}, repeatedCount: repeatedCount})
+	call.onAnswer(answer{result: client.Result{Results: results}, repeatedCount: repeatedCount, instant: instant})
 }

@@ -160,7 +160,7 @@ func (g *Generator) planStreams(ctx context.Context, cluster *config.Cluster) er
 		sessionShares[index] = plan.share
 		if index%g.options.ShardCount == g.options.Shard {
 			g.streams = append(g.streams, &stream{
-				sessionPlan: plan, planIndex: index, key: cluster.Replicas[plan.member].GetClientKeyID(),
+				sessionPlan: plan, planIndex: index, isFirstOfMember: memberSessionCounts[plan.member] == 1, key: cluster.Replicas[plan.member].GetClientKeyID(),
 				source: payments.newSource(plan.member, index, g.options.Seed), isHandedOver: g.isHandedOver,
 			})
 		}

@@ -47,6 +47,9 @@ type Options struct {
 	UsesGateways bool
 	// UsesPaymentStreams, with UsesGateways, sends each payment of a request as a line of its member's payment stream.
 	UsesPaymentStreams bool
+	// IsInstant, with UsesGateways, offers the instant load: each payment has party details, a deadline and the acceptance of a
+	// payee, which the generator also plays for each member that it sends as.
+	IsInstant bool
 	// ShedsLoad, with UsesGateways, refuses a request for which no connection is free. Otherwise the request waits.
 	ShedsLoad bool
 	// MovesRealMoney allows payments in a cluster that is not a trial cluster.
@@ -98,6 +101,8 @@ func (o *Options) validate() error {
 		return errors.New("a history records signed requests, which a gateway does not show; omit --history or --gateways")
 	case o.UsesPaymentStreams && !o.UsesGateways:
 		return errors.New("a payment stream is an endpoint of a gateway; add --gateways or omit --stream")
+	case o.IsInstant && (!o.UsesGateways || o.UsesPaymentStreams):
+		return errors.New("the instant load needs HTTP calls that wait independently; add --gateways and omit --stream, or omit --instant")
 	case o.OpenTimeout <= 0 || o.DrainTimeout <= 0:
 		return fmt.Errorf("open timeout is %v and drain timeout is %v, expected both to be positive", o.OpenTimeout, o.DrainTimeout)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -13,20 +14,21 @@ import (
 
 // checkedOutcome holds the fields of an api.Outcome that the generator checks.
 type checkedOutcome struct {
-	// isConsistent means that the outcome has the ID of its payment, the status of its reason, and a creditor's member if it settled.
+	// isConsistent means that the outcome has the ID of its payment, the status of its reason, and a creditor's member if it settled or was reserved.
 	isConsistent bool
 	result       payment.Result
 	businessDay  payment.Date
-	// position is zero if the outcome has none.
+	// position is zero if the outcome has none. It is that of the reservation if isReserved is set.
 	position   api.Position
 	isRepeated bool
+	isReserved bool
 }
 
 // newCheckedOutcome converts an outcome whose ID has been checked.
 func newCheckedOutcome(outcome *api.Outcome) checkedOutcome {
 	checked := checkedOutcome{businessDay: outcome.BusinessDay, isRepeated: outcome.Repeated}
 	checked.result.Reason = outcome.GetReason()
-	checked.isConsistent = isConsistent(checked.result.Reason, outcome.Status, outcome.CreditorMember != nil)
+	checked.isConsistent = isConsistent(checked.result.Reason, outcome.Status, outcome.CreditorMember != nil, false)
 	if outcome.CreditorMember != nil {
 		checked.result.CreditorMember = int(*outcome.CreditorMember)
 	}
@@ -36,8 +38,8 @@ func newCheckedOutcome(outcome *api.Outcome) checkedOutcome {
 	return checked
 }
 
-func isConsistent(reason payment.Reason, status string, hasCreditorMember bool) bool {
-	return status == reason.Status() && hasCreditorMember == (reason == payment.ReasonNone)
+func isConsistent(reason payment.Reason, status string, hasCreditorMember, isReserved bool) bool {
+	return status == reason.Status() && hasCreditorMember == (reason == payment.ReasonNone || isReserved)
 }
 
 // outcomeDecoder parses responses with a library that the gateway does not use, at a fifth of the cost of json/v2.
@@ -79,8 +81,10 @@ func decodeOutcomes(outcomes []checkedOutcome, body []byte, transfers []payment.
 
 func (d *outcomeDecoder) decodeOutcome(value *fastjson.Value, expectedID string) (checkedOutcome, error) {
 	outcome := checkedOutcome{isRepeated: value.GetBool("repeated")}
-	outcome.position.Sequence = protocol.Sequence(value.GetUint64("sequence"))
-	outcome.position.Index = uint32(value.GetUint("index"))
+	position := cmp.Or(value.Get("reservation"), value)
+	outcome.isReserved = position != value
+	outcome.position.Sequence = protocol.Sequence(position.GetUint64("sequence"))
+	outcome.position.Index = uint32(position.GetUint("index"))
 	outcome.result.Reason = api.Result{Reason: string(value.GetStringBytes("reason"))}.GetReason()
 	creditorMember := value.Get("creditor_member")
 	if creditorMember != nil {
@@ -91,7 +95,7 @@ func (d *outcomeDecoder) decodeOutcome(value *fastjson.Value, expectedID string)
 		outcome.result.CreditorMember = member
 	}
 	outcome.isConsistent = string(value.GetStringBytes("id")) == expectedID &&
-		isConsistent(outcome.result.Reason, string(value.GetStringBytes("status")), creditorMember != nil)
+		isConsistent(outcome.result.Reason, string(value.GetStringBytes("status")), creditorMember != nil, outcome.isReserved)
 	if text := value.GetStringBytes("business_day"); len(text) > 0 {
 		if string(text) != d.dayText {
 			day, err := payment.ParseDate(string(text))

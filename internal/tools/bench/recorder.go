@@ -80,7 +80,7 @@ func (r *recorder) beginRequest(record *history.Record, dueTime time.Time) {
 	r.counts.Offered += int64(r.options.RequestSize)
 }
 
-func (r *recorder) finishRequest(record *history.Record, wrongCount, repeatedCount int) {
+func (r *recorder) finishRequest(record *history.Record, wrongCount int, received *answer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	record.Done = r.toUnixNano(time.Now())
@@ -91,8 +91,14 @@ func (r *recorder) finishRequest(record *history.Record, wrongCount, repeatedCou
 	case history.Saved:
 		r.counts.Saved += count
 		r.counts.Wrong += int64(wrongCount)
-		r.counts.Repeated += int64(repeatedCount)
+		r.counts.Repeated += int64(received.repeatedCount)
+		r.counts.Reserved += int64(received.instant.reserved)
+		r.counts.Undecided += int64(received.instant.undecided)
+		r.counts.TimedOut += int64(received.instant.timedOut)
 		r.waitStart = record.Done
+		if received.instant.undecided > 0 {
+			break
+		}
 		r.includeInRun(record.Due, record.Done)
 		latency := time.Duration(record.Done - record.Due)
 		recordLatency(r.latencies, latency, count)

@@ -30,6 +30,11 @@ type Counts struct {
 	Unknown int64 `json:"unknown"`
 	// Repeated is the part of Saved that a gateway had already saved for an earlier request.
 	Repeated int64 `json:"repeated"`
+	// The remaining fields are parts of Saved under the instant load. Payees have left Undecided of Reserved to expire, as
+	// planned. TimedOut counts the other payments that have expired or met the limit of reservations.
+	Reserved  int64 `json:"reserved,omitempty"`
+	Undecided int64 `json:"undecided,omitempty"`
+	TimedOut  int64 `json:"timed_out,omitempty"`
 }
 
 func (c *Counts) addCounts(other Counts) {
@@ -39,9 +44,12 @@ func (c *Counts) addCounts(other Counts) {
 	c.Refused += other.Refused
 	c.Unknown += other.Unknown
 	c.Repeated += other.Repeated
+	c.Reserved += other.Reserved
+	c.Undecided += other.Undecided
+	c.TimedOut += other.TimedOut
 }
 
-// Latencies are the times from due to saved.
+// Latencies are the times from due to saved. They omit each request with a payment that counts as Undecided.
 type Latencies struct {
 	P50Ms  float64 `json:"p50_ms"`
 	P99Ms  float64 `json:"p99_ms"`

@@ -21,6 +21,7 @@ type answer struct {
 	instructions [][]byte
 	// repeatedCount is the number of payments that a gateway reported as saved before this request.
 	repeatedCount int
+	instant       instantCounts
 	err           error
 }
 
@@ -57,9 +58,11 @@ func (s sessionSender) getStatistics() client.Statistics { return s.session.GetS
 type stream struct {
 	sessionPlan
 	planIndex int
-	key       protocol.KeyID
-	source    *paymentSource
-	sender    sender
+	// isFirstOfMember is set in one stream of each member, over all shards.
+	isFirstOfMember bool
+	key             protocol.KeyID
+	source          *paymentSource
+	sender          sender
 	// isConcurrent means that requests may overtake each other.
 	isConcurrent bool
 
@@ -78,6 +81,9 @@ type stream struct {
 // A full queue is a recorded refusal, not an error.
 func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) error {
 	transfers, expectations := s.source.generateRequest(r.options.RequestSize)
+	if r.options.IsInstant {
+		s.source.makeInstant(transfers, expectations, dueTime)
+	}
 	record := &history.Record{Member: uint32(s.member), Key: uint32(s.key)}
 	r.beginRequest(record, dueTime)
 	s.pendingCount.Add(1)
@@ -99,7 +105,7 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 		default:
 			record.Outcome = history.Unknown
 		}
-		r.finishRequest(record, wrongCount, a.repeatedCount)
+		r.finishRequest(record, wrongCount, &a)
 		if onDone != nil {
 			onDone()
 		}

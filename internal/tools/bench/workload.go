@@ -110,6 +110,8 @@ type expectation struct {
 	debtorMember   uint16
 	// mayLackFunds also allows insufficient_funds for a valid payment.
 	mayLackFunds bool
+	// mayTimeOut also allows each reason that satisfies isTimeout.
+	mayTimeOut bool
 }
 
 // isMetBy checks an encoded result.
@@ -119,6 +121,8 @@ func (e expectation) isMetBy(encoded []byte) bool {
 	switch {
 	case err != nil:
 		return false
+	case e.mayTimeOut && isTimeout(actual.Reason):
+		return true
 	case e.reason != payment.ReasonNone:
 		return actual == payment.Result{Reason: e.reason}
 	}
