@@ -20,7 +20,8 @@ type SettledPayment struct {
 	Sealed string
 }
 
-// OpenEnvelope completes Transfer if opener has a key of its envelope.
+// OpenEnvelope completes Transfer if opener has a key of its envelope. An IBAN that stays hidden becomes the one with its bank
+// code and otherwise zeros, so that a return reaches the same settlement account.
 func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 	if p.Sealed == "" {
 		return nil
@@ -31,6 +32,12 @@ func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 		return err
 	}
 	p.Transfer = instruction.CopyTransfer()
+	if instruction.Envelope.HidesDebtor {
+		p.Transfer.Debtor = newPlaceholderIBAN(p.Transfer.Debtor)
+	}
+	if instruction.Envelope.HidesCreditor {
+		p.Transfer.Creditor = newPlaceholderIBAN(p.Transfer.Creditor)
+	}
 	p.Sealed = ""
 	return nil
 }

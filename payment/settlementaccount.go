@@ -1,6 +1,9 @@
 package payment
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
 const (
 	// formBankCode begins an account of a compact transfer that is the size of a bank code, and that code.
@@ -102,4 +105,12 @@ func (transfer *Transfer) replaceHiddenAccounts(envelope *Envelope) {
 	if envelope.HidesCreditor && IsValidIBAN(transfer.Creditor) {
 		transfer.Creditor = GetBankCode(transfer.Creditor)
 	}
+}
+
+// newPlaceholderIBAN returns the IBAN whose BBAN has only zeros beside a valid bankCode.
+func newPlaceholderIBAN(bankCode string) string {
+	country := bankCode[:2]
+	format := getIBANFormat(country)
+	prefix := strings.Repeat("0", format.bankCodeOffset) + bankCode[2:]
+	return NewIBAN(country, prefix+strings.Repeat("0", max(format.size, minIBANSize)-bbanOffset-len(prefix)))
 }

@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newAcceptanceCommand(),
 		newAccountsCommand(),
 		newArchiveCommand(),
+		newBankCodesCommand(),
 		newBenchCommand(),
 		newClockCommand(),
 		newExportCommand(),

@@ -116,6 +116,15 @@ func TestBatchKeepsItsOrderWhenARowIsSealedAgain(t *testing.T) {
 	require.Equal(t, payer.getStatus().ClaimCount, 2)
 }
 
+// executeWithDamagedEnvelope executes a transfer from member 0 to member 1.
+func (c *scriptedCluster) executeWithDamagedEnvelope(transfer *payment.Instruction) {
+	getKeyNumber := func(member int) payment.KeyNumber {
+		return payment.KeyNumber(c.directories[member].Self.GetGatewayKeyID())
+	}
+	header := transfer.AppendEnvelopeHeader(nil, getKeyNumber(0), getKeyNumber(1), [payment.EnvelopeSaltSize]byte{})
+	c.executeEncodedAsEarlierGateway(0, append(header, make([]byte, 64+payment.EnvelopeTagSize)...))
+}
+
 func TestUnreadableEnvelopeStopsNothing(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	submitted := newPrivatePayment("damaged")
@@ -123,11 +132,7 @@ func TestUnreadableEnvelopeStopsNothing(t *testing.T) {
 	require.NoError(t, err)
 	var transfer payment.Instruction
 	require.NoError(t, transfer.Decode(encoded))
-	getKeyNumber := func(member int) payment.KeyNumber {
-		return payment.KeyNumber(cluster.directories[member].Self.GetGatewayKeyID())
-	}
-	header := transfer.AppendEnvelopeHeader(nil, getKeyNumber(0), getKeyNumber(1), [payment.EnvelopeSaltSize]byte{})
-	cluster.executeEncodedAsEarlierGateway(0, append(header, make([]byte, 64+payment.EnvelopeTagSize)...))
+	cluster.executeWithDamagedEnvelope(&transfer)
 
 	payer, payee := cluster.startPayer(), cluster.startGateway(1)
 	payer.requireSettled(newPrivatePayment("next"))

@@ -145,7 +145,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	})
 	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
 	g.server, err = httpserver.Listen(httpserver.Config{
-		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring,
+		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring, Sealer: g.sealer,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Acceptance: g.acceptance, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
 		UncleanLiquidity: uncleanLiquidity,

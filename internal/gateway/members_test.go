@@ -21,7 +21,7 @@ func TestMembersAreListedWithTheirBankCodes(t *testing.T) {
 	cluster.assignBankCode("DE37040044", "2")
 	listed := callEndpoint[api.Members](gateway, http.MethodGet, api.MembersPath, nil, http.StatusOK).Members
 	require.Equal(t, len(listed), replicaCount)
-	require.Equal(t, fmt.Sprint(listed[2]), fmt.Sprintf("{2 %s true [DE37040044 GBNWBK]}", cluster.directories[2].Self.Name))
+	require.Equal(t, fmt.Sprint(listed[2]), fmt.Sprintf("{2 %s true [DE37040044 GBNWBK] []}", cluster.directories[2].Self.Name))
 	members, err := cluster.openPaymentClient().ListMembers(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprint(members), fmt.Sprint(listed))

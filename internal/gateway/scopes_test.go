@@ -47,6 +47,7 @@ func listScopedCalls(scope string, position api.Position, closedDate payment.Dat
 		{"POST /v1/account-batches", api.AccountBatchesPath, api.AccountBatch{Accounts: []string{"batch-" + scope, getAccountID(0)}}, "administer"},
 		{"PUT /v1/accounts/{account}/status", api.GetAccountStatusPath(getAccountID(0)), api.AccountStatusRequest{Status: "open"}, "administer"},
 		{"PUT /v1/acceptance", api.AcceptancePath, api.Acceptance{Mode: "automatic"}, "administer"},
+		{"PUT /v1/bank-codes/{code}", api.GetBankCodePath(germanBankCode), api.BankCodeRequest{SettlementAccount: getAccountID(0)}, "administer"},
 		{"POST /v1/decisions", api.DecisionsPath, api.Decisions{Decisions: []api.Decision{api.NewDecision(position, true, "")}}, "pay"},
 		{"GET /v1/position", api.PositionPath, nil, readScopes},
 		{"GET /v1/status", "/v1/status", nil, monitorScopes},

@@ -22,6 +22,7 @@ var openFailures = map[payment.Reason]string{
 	payment.ReasonAccountLimit:     "the member may open no more accounts; the motion account-quota raises its quota",
 	payment.ReasonInvalidIBAN:      "the IBAN has wrong check digits",
 	payment.ReasonBankCodeNotOwned: "the bank code of the IBAN is not assigned to this member",
+	payment.ReasonBankCodeInUse:    "the bank code of the IBAN has a settlement account, so the IBAN needs no opening",
 }
 
 // openAccount also reads the balance, which tells a retry from a conflict with another member.

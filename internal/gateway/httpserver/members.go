@@ -26,14 +26,13 @@ func (s *Server) getMembers(ctx context.Context, writer http.ResponseWriter, _ *
 	}
 	members := s.listMembers()
 	for index := range members {
-		members[index].BankCodes = bankCodes[members[index].ID]
-		slices.Sort(members[index].BankCodes)
+		setBankCodes(&members[index], bankCodes[members[index].ID])
 	}
 	writeBody(writer, http.StatusOK, &api.Members{Members: members})
 	return nil
 }
 
-func (s *Server) queryBankCodes(ctx context.Context) (map[protocol.MemberID][]string, error) {
+func (s *Server) queryBankCodes(ctx context.Context) (map[protocol.MemberID][]payment.BankCodeOwner, error) {
 	var listing *payment.BankCodeListing
 	response, err := s.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryBankCodes(nil, 0))
 	if err == nil {
@@ -42,12 +41,24 @@ func (s *Server) queryBankCodes(ctx context.Context) (map[protocol.MemberID][]st
 	if err != nil {
 		return nil, fmt.Errorf("read the bank codes: %w", err)
 	}
-	codes := map[protocol.MemberID][]string{}
+	codes := map[protocol.MemberID][]payment.BankCodeOwner{}
 	for _, listed := range listing.Codes {
 		member := protocol.MemberID(listed.Member)
-		codes[member] = append(codes[member], string(bytes.TrimRight(listed.Code[:], "\x00")))
+		codes[member] = append(codes[member], listed)
 	}
 	return codes, nil
+}
+
+func setBankCodes(member *api.Member, codes []payment.BankCodeOwner) {
+	for _, listed := range codes {
+		code := string(bytes.TrimRight(listed.Code[:], "\x00"))
+		member.BankCodes = append(member.BankCodes, code)
+		if listed.IsMapped {
+			member.MappedBankCodes = append(member.MappedBankCodes, code)
+		}
+	}
+	slices.Sort(member.BankCodes)
+	slices.Sort(member.MappedBankCodes)
 }
 
 // listMembers returns the members without their bank codes, as of the reader's latest query.

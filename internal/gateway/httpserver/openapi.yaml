@@ -263,7 +263,7 @@ paths:
       summary: Open an account with a zero balance
       description: |
         It fails with account_exists if another member owns the ID, or with invalid_iban,
-        bank_code_not_owned or account_limit.
+        bank_code_not_owned, bank_code_in_use or account_limit.
       parameters:
         - $ref: "#/components/parameters/timeout"
       requestBody:
@@ -443,6 +443,37 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Outcome"}
         "412": {$ref: "#/components/responses/StaleFence"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bank-codes/{code}:
+    put:
+      operationId: setSettlementAccount
+      x-scope: administer
+      summary: Settle the payments from and to every IBAN under a bank code on one account
+      description: |
+        The IBANs need no opening, and only the payer and the payee see them. The response takes about two seconds, in which
+        the other gateways learn of the change. A mapping can be changed, but never removed. It fails with unknown_account,
+        account_closed, ambiguous_account, bank_code_not_owned, or bank_code_in_use if another account exists under the code.
+      parameters:
+        - name: code
+          in: path
+          required: true
+          description: The country code and the bank identifier of the IBANs.
+          schema: {type: string, example: DE37040044}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/BankCodeRequest"}
+      responses:
+        "200":
+          description: The mapping is in force.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BankCode"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/acceptance:
@@ -1046,6 +1077,21 @@ components:
       type: string
       enum: [automatic, manual, offline]
       description: A payment that requires acceptance settles at once, is reserved for a decision, or is rejected at once.
+    BankCodeRequest:
+      type: object
+      additionalProperties: false
+      required: [settlement_account]
+      properties:
+        settlement_account: {type: string, description: An account of the member.}
+    BankCode:
+      description: The mapping applies to every payment after the position.
+      type: object
+      required: [code, settlement_account, sequence, index]
+      properties:
+        code: {type: string}
+        settlement_account: {type: string}
+        sequence: {type: integer, format: int64}
+        index: {type: integer}
     Acceptance:
       type: object
       additionalProperties: false
@@ -1097,7 +1143,7 @@ components:
           items: {$ref: "#/components/schemas/DecisionOutcome"}
     Member:
       type: object
-      required: [id, name, active, bank_codes]
+      required: [id, name, active, bank_codes, mapped_bank_codes]
       properties:
         id: {type: integer}
         name: {type: string}
@@ -1106,6 +1152,10 @@ components:
           description: The codes under which every IBAN is this member's. At most 50,000 are listed over all members.
           type: array
           items: {type: string, example: DE37040044}
+        mapped_bank_codes:
+          description: Those of bank_codes that have a settlement account.
+          type: array
+          items: {type: string}
     Members:
       type: object
       required: [members]
@@ -1423,6 +1473,7 @@ components:
             - ambiguous_account
             - invalid_iban
             - bank_code_not_owned
+            - bank_code_in_use
             - member_removed
             - too_large
             - rate_limited

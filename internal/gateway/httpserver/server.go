@@ -26,6 +26,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/gateway/returns"
+	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -84,6 +85,7 @@ type Config struct {
 	Client      *client.Client
 	Reader      *query.Reader
 	Keyring     *envelope.Keyring
+	Sealer      *sealing.Sealer
 	Elector     *election.Elector
 	Returns     *returns.Resolver
 	Acceptance  *acceptance.Service
@@ -200,6 +202,7 @@ func (s *Server) listRoutes() []route {
 		{pattern: "POST " + api.DecisionsPath, scope: access.ScopePay, serve: s.submitDecisions},
 		{pattern: "GET " + api.PositionPath, scope: access.ScopeReadOwn, serve: s.getPosition},
 		{pattern: "GET " + api.MembersPath, scope: access.ScopeAny, serve: s.getMembers},
+		{pattern: "PUT /v1/bank-codes/{code}", scope: access.ScopeAdminister, serve: s.setSettlementAccount},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
 		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "follow"}},

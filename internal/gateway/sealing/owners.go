@@ -19,6 +19,8 @@ const (
 	// pollInterval bounds how long envelopes go to the previous owner of a bank code that a vote has moved.
 	pollInterval = time.Second
 	pollTimeout  = 5 * time.Second
+	// PropagationTime is the time after which every gateway that reaches f+1 replicas knows of a change to a bank code.
+	PropagationTime = 2 * pollInterval
 )
 
 // ownerSlot holds the ownerTable between two calls of InvalidateOwners.

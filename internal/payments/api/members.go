@@ -18,6 +18,8 @@ type Member struct {
 	Active bool `json:"active"`
 	// BankCodes holds, in order, the codes under which every IBAN is the member's.
 	BankCodes []string `json:"bank_codes"`
+	// MappedBankCodes holds those of BankCodes that have a settlement account.
+	MappedBankCodes []string `json:"mapped_bank_codes"`
 }
 
 // Members lists every member, past and present, in order.

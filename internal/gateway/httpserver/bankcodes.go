@@ -1,0 +1,50 @@
+package httpserver
+
+import (
+	"context"
+	"net/http"
+
+	"mirova.example/viewsync/internal/gateway/sealing"
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+// mappingFailures explains the conflicts for which the ledger does not set a settlement account.
+var mappingFailures = map[payment.Reason]string{
+	payment.ReasonBankCodeNotOwned: "the bank code is not assigned to this member; the motion bank-code assigns it",
+	payment.ReasonBankCodeInUse:    "an account other than settlement_account exists under the bank code",
+	payment.ReasonAccountClosed:    "settlement_account is closed",
+	payment.ReasonAmbiguousAccount: "settlement_account matches several accounts; give the exact ID",
+}
+
+func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
+	encoded, err := receiveBody(writer, request, maxBodySize)
+	if err != nil {
+		return err
+	}
+	var body api.BankCodeRequest
+	if err := s.decodeChange(ctx, writer, encoded, &body); err != nil {
+		return err
+	}
+	code := getPathValue(request, "code")
+	instruction, err := payment.AppendSetSettlementAccount(nil, code, body.SettlementAccount)
+	if err != nil {
+		return newInvalidError(err)
+	}
+	result, position, err := s.Acceptance.OrderInstruction(ctx, instruction)
+	if err != nil {
+		return convertChangeError(err)
+	}
+	if message, isConflict := mappingFailures[result.Reason]; isConflict {
+		return newError(http.StatusConflict, result.Reason.String(), message)
+	}
+	if result.Reason != payment.ReasonNone {
+		return newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "settlement_account is not an account of this member")
+	}
+	s.Sealer.InvalidateOwners(position.Sequence)
+	// A gateway that does not know the mapping yet would put a customer's IBAN into the history.
+	_ = wait.Sleep(ctx, sealing.PropagationTime) // The mapping is in force also if the request's timeout is shorter.
+	writeBody(writer, http.StatusOK, &api.BankCode{Code: code, SettlementAccount: payment.NormalizeAccountID(body.SettlementAccount), Position: position})
+	return nil
+}
