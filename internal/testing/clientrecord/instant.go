@@ -10,12 +10,15 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	viewsyncclient "mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/payment"
 )
 
@@ -25,11 +28,30 @@ const (
 	maxInstantTimeout = 4 * time.Second
 )
 
+// bankCodes are mapped to the accounts of the banks.
+var bankCodes = [bankCount]string{"DE10000000", "DE20000000"}
+
 // InstantPayment is a payment that requires acceptance.
 type InstantPayment struct {
 	Payment
 	ExpiresAt          time.Time `json:"expires_at"`
 	RequiresAcceptance bool      `json:"requires_acceptance"`
+	DebtorName         string    `json:"debtor_name"`
+}
+
+// PrivateDetails are the fields of an InstantPayment that are, or may be, in its envelope.
+type PrivateDetails struct {
+	Debtor     string `json:"debtor"`
+	Creditor   string `json:"creditor"`
+	Reference  string `json:"reference"`
+	DebtorName string `json:"debtor_name"`
+}
+
+// instantEvent is a line of a stream.
+type instantEvent struct {
+	Type, Cursor string
+	InstantOutcome
+	PrivateDetails
 }
 
 // InstantOutcome is what a response or a stream says about an InstantPayment.
@@ -66,6 +88,8 @@ type BankRecord struct {
 	// Followed holds the events of the stream that it followed by cursor, and Incoming those with incoming=true after the run.
 	Followed, Incoming             []InstantOutcome
 	OpeningBalance, ClosingBalance int64
+	// Details holds, by payment ID, what each event of any of these streams has shown.
+	Details map[string][]PrivateDetails
 	// ReservationCount is the number of its reservations that the ledger holds after the run.
 	ReservationCount uint32
 }
@@ -83,7 +107,16 @@ type bank struct {
 
 func getBankAccount(member int) payment.Account { return payment.GenerateAccount(member, replicaCount) }
 
-// RunInstant is Run for two banks that each have payerCount concurrent payments, and whose gateways both suffer faults.
+// drawCustomerAccount returns an ID that debits and credits getBankAccount(member).
+func drawCustomerAccount(random *rand.Rand, member int) string {
+	if random.IntN(2) == 0 {
+		return getBankAccount(member).ID
+	}
+	return payment.NewIBAN("DE", fmt.Sprintf("%s%010d", bankCodes[member][2:], random.Uint32()))
+}
+
+// RunInstant is Run for two banks that each have payerCount concurrent payments. The gateways of both suffer faults, and
+// each bank rotates its keys once.
 func RunInstant(ctx context.Context, options Options, payerCount int) (*InstantRecord, error) {
 	options.hasSecondBank = true
 	e, record := newEnvironment(options), &InstantRecord{}
@@ -98,11 +131,14 @@ func RunInstant(ctx context.Context, options Options, payerCount int) (*InstantR
 func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payerCount int) error {
 	var banks [bankCount]*bank
 	for member := range banks {
-		record.Banks[member] = BankRecord{Payments: map[string]InstantPayment{}, OpeningBalance: getBankAccount(member).Balance}
+		record.Banks[member] = BankRecord{Payments: map[string]InstantPayment{}, Details: map[string][]PrivateDetails{}, OpeningBalance: getBankAccount(member).Balance}
 		b := &bank{environment: e, member: member, gateways: e.deployment.listGateways(member), random: e.newRandom(), record: &record.Banks[member]}
 		banks[member] = b
 		if err := retryUntilSuccess(ctx, func() error {
-			return b.sendJSON(ctx, http.MethodPut, "/v1/acceptance", map[string]string{"mode": "manual"}, nil)
+			// The timeout skips the wait for other gateways, so the first payments may have to be encrypted again.
+			mappingPath := "/v1/bank-codes/" + bankCodes[member] + "?timeout_ms=300"
+			return errors.Join(b.sendJSON(ctx, http.MethodPut, "/v1/acceptance", map[string]string{"mode": "manual"}, nil),
+				b.sendJSON(ctx, http.MethodPut, mappingPath, map[string]string{"settlement_account": getBankAccount(member).ID}, nil))
 		}); err != nil {
 			return err
 		}
@@ -117,6 +153,11 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 	for member, b := range banks {
 		injector := faultInjector{environment: e, random: e.newRandom(), gateways: b.gateways, sparesReplicas: member > 0}
 		injectors.Go(injector.runSchedule)
+		rotationDelay := drawDuration(e.newRandom(), e.options.Duration/2)
+		injectors.Go(func() error {
+			sleepFor(ctx, rotationDelay)
+			return b.rotateKeys(ctx)
+		})
 		followers.Go(func() { b.decidePayments(following) })
 		followers.Go(func() {
 			for ; following.Err() == nil; sleepFor(following, retryDelay) {
@@ -139,6 +180,32 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 	for member, b := range banks {
 		err = errors.Join(err, retryUntilSuccess(ctx, func() error { return b.followHistory(ctx, &cursors[member], false) }))
 		err = errors.Join(err, retryUntilSuccess(ctx, func() error { return b.readClosingState(ctx) }))
+	}
+	return err
+}
+
+// rotateKeys follows the steps of docs/membership.md for gateways on other hosts.
+func (b *bank) rotateKeys(ctx context.Context) error {
+	const nextKeyName = config.GatewayKeyFileName + config.NextKeySuffix
+	directory := b.deployment.getMemberDirectory(b.member)
+	if _, err := runProgram(ctx, b.options.Binary, "keys", "rotate", "--prepare", "--dir", directory); err != nil {
+		return err
+	}
+	nextKey, err := os.ReadFile(filepath.Join(directory, nextKeyName))
+	for _, gateway := range b.gateways {
+		// A gateway that starts meanwhile must not read a partial file.
+		temporaryPath := filepath.Join(gateway.directory, "copy")
+		err = errors.Join(err, os.WriteFile(temporaryPath, nextKey, 0o600), os.Rename(temporaryPath, filepath.Join(gateway.directory, nextKeyName)))
+	}
+	if err != nil {
+		return err
+	}
+	b.recorder.addFault(fmt.Sprint("rotate the keys: member ", b.member))
+	if _, err := runProgram(ctx, b.options.Binary, "keys", "rotate", "--dir", directory); err != nil {
+		return err
+	}
+	for _, gateway := range b.gateways {
+		err = errors.Join(err, os.Rename(filepath.Join(gateway.directory, nextKeyName), filepath.Join(gateway.directory, config.GatewayKeyFileName)))
 	}
 	return err
 }
@@ -189,8 +256,9 @@ func (b *bank) makePayments(ctx context.Context, payerIndex int, random *rand.Ra
 	for number := 0; b.faultPhase.Err() == nil; number++ {
 		sent := InstantPayment{RequiresAcceptance: true, Payment: Payment{
 			ID: fmt.Sprintf("%d-%d-%d", b.member, payerIndex, number), Amount: fmt.Sprintf("%d.%02d", 1+random.IntN(9), random.IntN(100)),
-			Debtor: getBankAccount(b.member).ID, Creditor: getBankAccount(1 - b.member).ID, Reference: fmt.Sprint("invoice ", number),
+			Debtor: drawCustomerAccount(random, b.member), Creditor: drawCustomerAccount(random, 1-b.member), Reference: fmt.Sprint("invoice ", number),
 		}}
+		sent.DebtorName = fmt.Sprint("Customer ", random.IntN(1000))
 		sent.ExpiresAt = time.Now().Add(minInstantTimeout + drawDuration(random, maxInstantTimeout-minInstantTimeout)).Truncate(time.Millisecond)
 		if random.IntN(4) == 0 {
 			sent.Date = b.getDate(-1)
@@ -229,12 +297,12 @@ func (b *bank) readStream(ctx context.Context, parameters string, visit func(isP
 	defer body.Close()
 	for lines := bufio.NewReader(body); ; {
 		line, err := lines.ReadBytes('\n')
-		var event struct {
-			Type, Cursor string
-			InstantOutcome
-		}
+		var event instantEvent
 		if err := errors.Join(err, json.Unmarshal(line, &event)); err != nil || event.Type == "error" {
 			return errors.Join(err, fmt.Errorf("the stream has ended with %q", line))
+		}
+		if event.Type == "payment" {
+			b.updateRecord(func() { b.record.Details[event.ID] = append(b.record.Details[event.ID], event.PrivateDetails) })
 		}
 		visit(event.Type == "payment", event.Cursor, event.InstantOutcome)
 		if event.Type == "end" {

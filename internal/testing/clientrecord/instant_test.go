@@ -62,6 +62,9 @@ func requireCheckFindsCorruption(t *testing.T, record *InstantRecord) {
 		PromiseDecided:          func(first, second *BankRecord) { first.Decisions, second.Decisions = nil, nil },
 		PromiseDeadline:         func(first, _ *BankRecord) { first.Followed[settledIndex].Time = time.Now().Add(time.Hour) },
 		PromiseConservation:     func(first, _ *BankRecord) { first.ClosingBalance++ },
+		PromisePrivateDetails: func(first, _ *BankRecord) {
+			first.Details[first.Followed[settledIndex].ID][0].DebtorName = ""
+		},
 		PromiseNoReservation: func(first, _ *BankRecord) {
 			first.Reserved = append(first.Reserved, InstantOutcome{Outcome: Outcome{Position: Position{Sequence: 1}}})
 		},

@@ -13,6 +13,7 @@ const (
 	PromiseDeadline         = "deadline"
 	PromiseConservation     = "conservation"
 	PromiseNoReservation    = "no-reservation"
+	PromisePrivateDetails   = "private-details"
 )
 
 // instantChecker takes the stream of the first bank as the history.
@@ -93,10 +94,22 @@ func (c *instantChecker) checkPayments(payer, payee *BankRecord) {
 		}
 		if isCredit {
 			c.checkCause(final, sent, isSent)
+			c.checkDetails(sent, payer)
+			// A payment that ends without a reservation may be a cancellation, which only its payer can read.
+			if final.Reservation != (Position{}) {
+				c.checkDetails(sent, payee)
+			}
 		}
 	}
 	c.requireThat(PromiseConservation, payee.ClosingBalance == balance, "a balance is %d, expected %d", payee.ClosingBalance, balance)
 	c.requireThat(PromiseOneFinalOutcome, slices.Equal(payee.Incoming, credits), "the incoming stream has %d payments, expected these %d", len(payee.Incoming), len(credits))
+}
+
+func (c *instantChecker) checkDetails(sent InstantPayment, reader *BankRecord) {
+	expected := PrivateDetails{Debtor: sent.Debtor, Creditor: sent.Creditor, Reference: sent.Reference, DebtorName: sent.DebtorName}
+	for _, shown := range reader.Details[sent.ID] {
+		c.requireThat(PromisePrivateDetails, shown == expected, "a stream shows %+v for payment %s, expected %+v", shown, sent.ID, expected)
+	}
 }
 
 // checkCause checks that a decision or the deadline has caused final.
