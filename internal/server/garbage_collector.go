@@ -13,6 +13,9 @@ const (
 	minHeapHeadroom = 64 << 20
 	minGCPercent    = 25
 	maxGCPercent    = 400
+	// Scanning a stack is slow, so the headroom is also stackHeadroomFactor times the stacks, up to the size of the live
+	// data. That concerns a gateway with thousands of waiting requests. See journal/gateway-priority.md.
+	stackHeadroomFactor = 16
 	// gcTuningInterval is the time between two readings of the live heap.
 	gcTuningInterval = 100 * time.Millisecond
 )
@@ -31,11 +34,12 @@ var startGCTuning = sync.OnceFunc(func() { go adjustGCPercent() })
 // adjustGCPercent polls until the process exits. A cleanup that registers itself again would miss a
 // collection that is already running, and leave the percentage of a far smaller heap in effect.
 func adjustGCPercent() {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	for current := 0; ; time.Sleep(gcTuningInterval) {
 		metrics.Read(sample)
+		target := max(getGCPercent(sample[0].Value.Uint64()), getGCPercentForStacks(sample[0].Value.Uint64(), sample[1].Value.Uint64()))
 		// SetGCPercent stops the world, so small differences are ignored.
-		if target := getGCPercent(sample[0].Value.Uint64()); 5*max(target-current, current-target) > current {
+		if 5*max(target-current, current-target) > current {
 			debug.SetGCPercent(target)
 			current = target
 		}
@@ -44,4 +48,8 @@ func adjustGCPercent() {
 
 func getGCPercent(liveBytes uint64) int {
 	return int(min(maxGCPercent, max(minGCPercent, 100*minHeapHeadroom/max(liveBytes, 1))))
+}
+
+func getGCPercentForStacks(liveBytes, stackBytes uint64) int {
+	return int(min(100, 100*stackHeadroomFactor*stackBytes/max(liveBytes, 1)))
 }

@@ -29,3 +29,10 @@ func TestGCPercentFollowsTheLastOfConsecutiveCollections(t *testing.T) {
 		runtime.KeepAlive(state)
 	}
 }
+
+func TestManyStacksRaiseTheGCPercentUpToTheDefault(t *testing.T) {
+	const liveBytes = 320 << 20
+	require.Equal(t, getGCPercentForStacks(liveBytes, 1<<20), 5)
+	require.Equal(t, getGCPercentForStacks(liveBytes, 10<<20), 50)
+	require.Equal(t, getGCPercentForStacks(liveBytes, 100<<20), 100)
+}

@@ -257,14 +257,21 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, header ht
 	return c.httpClient.Do(request)
 }
 
-// ReadBody is io.ReadAll with one allocation for a small body of contentLength bytes, which is -1 if unknown.
+// ReadBody is io.ReadAll with few allocations for a body of contentLength bytes, which is -1 if unknown.
 func ReadBody(body io.Reader, contentLength int64) ([]byte, error) {
-	// A caller that sends nothing must not hold much memory.
-	const maxPreallocatedSize = 32 << 10
-	if contentLength < 0 || contentLength > maxPreallocatedSize {
+	// A caller must not hold much more memory than it has sent.
+	const initialSize, growthFactor = 32 << 10, 8
+	if contentLength < 0 {
 		return io.ReadAll(body)
 	}
-	content := make([]byte, contentLength)
-	_, err := io.ReadFull(body, content)
-	return content, err
+	content := []byte{}
+	for int64(len(content)) < contentLength {
+		grown := make([]byte, min(contentLength, int64(max(initialSize, growthFactor*len(content)))))
+		readSize := copy(grown, content)
+		if _, err := io.ReadFull(body, grown[readSize:]); err != nil {
+			return nil, err
+		}
+		content = grown
+	}
+	return content, nil
 }
