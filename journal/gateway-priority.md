@@ -31,3 +31,9 @@ More threads than CPUs leave the choice to the kernel, but other code sizes itse
 
 The gate makes a batch wait for a pipe, which only that same poll can report. New work then starts when the run queues are empty. The poller and payment streams pass it too while they have a backlog,
 which had no measurable effect: each is one goroutine, and the other member's p50 was 10 to 28 ms beside them with and without it. What remains is the execution of larger blocks and the garbage collector.
+
+## The collector
+
+With that backlog, the garbage collector took 43% of the gateway's CPU time: it scanned 6,400 stacks and every decoded payment for each 90 MB allocated.
+A headroom of 16 times the stacks, together with fewer copies of a large body, brought that to 27%. A batch now also drops its decoded payments once it has its rows, and reuses their memory.
+A headroom by the allocation rate was not built, because it would add to the memory of every replica that catches up.

@@ -1,12 +1,12 @@
 package httpserver
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/dispatch"
@@ -18,11 +18,13 @@ import (
 
 // transfers are the validated rows of one request.
 type transfers struct {
+	// payments is nil after parseRows unless a row is a return, because it is most of what the collector would scan.
 	payments []api.Payment
+	ids      []string
 	rows     []dispatch.Row
 	// returns is nil unless a row is a return. It then has one element for each row.
-	returns []*payment.Return
-	isBatch bool
+	returns              []*payment.Return
+	isBatch, isLiquidity bool
 	// releaseBudgets is set in a batch. It ends the charges for the size of the body.
 	releaseBudgets func()
 }
@@ -35,13 +37,19 @@ func (t *transfers) newRowError(index int, cause error) error {
 	return newInvalidError(cause)
 }
 
-// parseRows sets rows and returns.
+// parseRows sets ids, rows, returns and isLiquidity.
 func (t *transfers) parseRows(currency payment.Currency, isLiquidity bool) error {
 	t.rows = make([]dispatch.Row, len(t.payments))
+	t.ids = make([]string, len(t.payments))
+	t.isLiquidity = isLiquidity
 	for index := range t.payments {
+		t.ids[index] = t.payments[index].ID
 		if err := t.parseRow(index, currency, isLiquidity); err != nil {
 			return t.newRowError(index, err)
 		}
+	}
+	if t.returns == nil {
+		t.payments = nil
 	}
 	return nil
 }
@@ -122,29 +130,44 @@ func getOutcomeStatus(outcome *api.Outcome) int {
 	return http.StatusOK
 }
 
+// batchPool holds each *api.Batch that has no payments, with the memory of its earlier ones.
+var batchPool = sync.Pool{New: func() any { return new(api.Batch) }}
+
+func (s *Server) parseBatch(body []byte) (*transfers, error) {
+	batch := batchPool.Get().(*api.Batch)
+	if err := decodeBody(body, batch); err != nil {
+		return nil, err
+	}
+	if len(batch.Payments) == 0 {
+		return nil, newInvalidError(errors.New("payments is empty"))
+	}
+	submitted := &transfers{payments: batch.Payments, isBatch: true}
+	if err := submitted.parseRows(s.Currency, false); err != nil {
+		return nil, err
+	}
+	if submitted.payments == nil {
+		clear(batch.Payments)
+		batch.Payments = batch.Payments[:0]
+		batchPool.Put(batch)
+	}
+	return submitted, nil
+}
+
 func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 	releaseDecodedBytes, err := s.admitBatch(ctx, int64(len(x.body)))
 	if err != nil {
 		return err
 	}
 	defer releaseDecodedBytes()
-	const smallestPaymentSize = 48
-	estimatedCount := min(bytes.Count(x.body, []byte("{")), len(x.body)/smallestPaymentSize, api.MaxBatchPayments)
-	batch := api.Batch{Payments: make(api.PaymentList, 0, estimatedCount)}
-	if err := decodeBody(x.body, &batch); err != nil {
+	submitted, err := s.parseBatch(x.body)
+	if err != nil {
 		return err
 	}
-	if len(batch.Payments) == 0 {
-		return newInvalidError(errors.New("payments is empty"))
-	}
-	x.attempt.NeedsPin = x.attempt.NeedsPin && len(batch.Payments) > 1
-	submitted := &transfers{payments: batch.Payments, isBatch: true, releaseBudgets: func() {
+	submitted.releaseBudgets = func() {
 		releaseDecodedBytes()
 		x.releaseBody()
-	}}
-	if err := submitted.parseRows(s.Currency, false); err != nil {
-		return err
 	}
+	x.attempt.NeedsPin = x.attempt.NeedsPin && len(submitted.rows) > 1
 	outcomes, err := s.executeTransfers(ctx, x, submitted)
 	if err != nil {
 		return err
@@ -170,7 +193,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 	}
 	outcomes := make([]api.Outcome, len(results))
 	for index := range results {
-		outcomes[index] = newOutcome(submitted.payments[index].ID, &results[index])
+		outcomes[index] = newOutcome(submitted.ids[index], &results[index])
 	}
 	s.metrics.countOutcomes(outcomes)
 	return outcomes, nil
@@ -178,7 +201,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 
 // checkNewIDs applies payment.ValidateNewPaymentID to each ID, unless an earlier release has saved it in exactly that spelling.
 func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transfers) error {
-	for index := range submitted.payments {
+	for index := range submitted.rows {
 		violation := submitted.rows[index].ValidateNewID()
 		if violation == nil {
 			continue
@@ -203,13 +226,13 @@ func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transf
 // isSavedExactly reports whether the ID of the row at index is saved in exactly that spelling: by the member or, for a
 // funding or defunding, by any agent.
 func (t *transfers) isSavedExactly(ctx context.Context, term *dispatch.Term, index int) (bool, error) {
-	paymentID := t.payments[index].ID
+	paymentID := t.ids[index]
 	holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
 	if err != nil {
 		return false, err
 	}
 	isInOutbox := holders[0] != nil && dispatch.DecodeTransfer(holders[0]).ID == paymentID
-	if isInOutbox || !t.payments[index].IsLiquidity() {
+	if isInOutbox || !t.isLiquidity {
 		return isInOutbox, nil
 	}
 	repeat, err := term.FindLiquidityRepeat(ctx, &t.rows[index])
@@ -233,7 +256,7 @@ func (s *Server) dispatchTransfers(ctx context.Context, x *exchange, submitted *
 	if err != nil {
 		return nil, err
 	}
-	if submitted.payments[0].IsLiquidity() {
+	if submitted.isLiquidity {
 		return term.SubmitLiquidity(ctx, s.UncleanLiquidity, submitted.rows[0], &x.attempt)
 	}
 	if submitted.returns == nil {

@@ -4,18 +4,24 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/payment"
 )
 
-// maxSegmentReturns bounds the search for originals that a timeout wastes, so that the retries of a slow batch make progress.
-const maxSegmentReturns = 1000
+const (
+	// initialSegmentReturns bounds the search for originals that a timeout wastes, so that the retries of a slow batch make progress.
+	initialSegmentReturns = 1000
+	// The bound grows by segmentGrowth after a segment that has taken less than 1/fastSegmentShare of the remaining time.
+	segmentGrowth    = 4
+	fastSegmentShare = 16
+)
 
 // measureSegment returns how many of the first rows can have their originals resolved before any of them executes. It
 // stops at a return whose original may be one of those rows.
-func measureSegment(payments []api.Payment, submissions []submission) int {
+func measureSegment(payments []api.Payment, submissions []submission, maxReturnCount int) int {
 	isUsed := map[string]bool{}
 	returnCount := 0
 	for index := range submissions {
@@ -23,7 +29,7 @@ func measureSegment(payments []api.Payment, submissions []submission) int {
 			identifiers := current.Original.ListIdentifiers()
 			mayNameRow := len(identifiers) > 0 && !slices.ContainsFunc(identifiers, func(identifier string) bool { return !isUsed[identifier] })
 			returnCount++
-			if mayNameRow || returnCount > maxSegmentReturns {
+			if mayNameRow || returnCount > maxReturnCount {
 				return index
 			}
 			continue
@@ -38,7 +44,7 @@ func measureSegment(payments []api.Payment, submissions []submission) int {
 
 // executeSegments sets the outcome of each of submissions. Each segment begins once the previous one is saved.
 func (e *execution) executeSegments(ctx context.Context, batch *Batch, submissions []submission, attempt *dispatch.Attempt) error {
-	end := measureSegment(batch.Payments, submissions)
+	end := measureSegment(batch.Payments, submissions, initialSegmentReturns)
 	if end == len(submissions) {
 		return e.executeSegment(ctx, submissions, attempt)
 	}
@@ -51,12 +57,34 @@ func (e *execution) executeSegments(ctx context.Context, batch *Batch, submissio
 		return err
 	}
 	defer reservation.Release()
-	err = e.executeSegment(ctx, submissions[:end], &reservation.Attempt)
-	for start := end; err == nil && start < len(submissions); start = end {
-		end = start + measureSegment(batch.Payments[start:], submissions[start:])
-		err = dispatch.MarkUnknown(e.executeSegment(ctx, submissions[start:end], &reservation.Attempt))
+	maxReturnCount := initialSegmentReturns
+	for start := 0; start < len(submissions); start = end {
+		end = start + measureSegment(batch.Payments[start:], submissions[start:], maxReturnCount)
+		startTime := time.Now()
+		err = e.executeSegment(ctx, submissions[start:end], &reservation.Attempt)
+		if start > 0 {
+			err = dispatch.MarkUnknown(err)
+		}
+		if err != nil {
+			return err
+		}
+		deadline, _ := ctx.Deadline() // Without one, the bound stays.
+		isFast := time.Since(startTime) < time.Until(deadline)/fastSegmentShare
+		// The repeats of a retry say nothing about the speed of a search.
+		if isFast && countNewReturns(submissions[start:end]) == maxReturnCount {
+			maxReturnCount *= segmentGrowth
+		}
 	}
-	return err
+	return nil
+}
+
+func countNewReturns(segment []submission) (count int) {
+	for index := range segment {
+		if segment[index].Return != nil && segment[index].outcome.State != dispatch.StateRepeated {
+			count++
+		}
+	}
+	return count
 }
 
 func (e *execution) executeSegment(ctx context.Context, segment []submission, attempt *dispatch.Attempt) error {
