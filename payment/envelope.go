@@ -54,6 +54,12 @@ type KeyNumber uint32
 // GetKeyID returns the ID of the client key.
 func (number KeyNumber) GetKeyID() int { return int(uint16(number)) }
 
+// NewKeyNumber returns the number of a participant's key, whose keyID stays the same in each generation of its keys.
+func NewKeyNumber(keyID, generation int) KeyNumber { return KeyNumber(generation<<16 | keyID) }
+
+// GetGeneration returns generation of NewKeyNumber. It is 0 for a member with a replica.
+func (number KeyNumber) GetGeneration() int { return int(number >> 16) }
+
 // GetEnvelopeHeader returns what an envelope authenticates of data, a transfer whose last sealedSize bytes are the ciphertext
 // and the tag. That excludes the tag of a cancellation or an expiry, so either needs no new envelope.
 func GetEnvelopeHeader(data []byte, sealedSize int) []byte {

@@ -163,7 +163,7 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 }
 
 func FuzzResult(f *testing.F) {
-	for _, result := range []Result{{}, {Reason: ReasonMalformed}, {CreditorMember: 300}, {Balance: math.MaxInt64}} {
+	for _, result := range []Result{{}, {Reason: ReasonMalformed}, {CreditorMember: 300}, {Links: [2]Link{1 << 20, 1 << 30}}, {Balance: math.MaxInt64}} {
 		encoded := AppendResult(nil, result)
 		if actual, err := DecodeResult(encoded); err != nil || actual != result {
 			f.Fatalf("decoded %+v with error %v, expected %+v", actual, err, result)
@@ -174,6 +174,21 @@ func FuzzResult(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if result, err := DecodeResult(data); err == nil && !bytes.Equal(AppendResult(nil, result), data) && !bytes.Equal(AppendVersion1Result(nil, result), data) {
 			t.Fatalf("%q is not the canonical encoding of %+v", data, result)
+		}
+	})
+}
+
+func FuzzDay(f *testing.F) {
+	f.Add(AppendDay(nil, &Day{Members: make([]MemberDay, 2)}))
+	f.Add(AppendDay(nil, &Day{
+		IsClosed: true, HasFlows: true, Members: make([]MemberDay, 2), MemberNumbers: []int{1024, OtherMembers}, Flows: []Flow{{Payee: 1}},
+	}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if day, err := DecodeDay(data); err == nil {
+			day.GetMember(1024)
+			if again, err := DecodeDay(AppendDay(nil, day)); err != nil || again.GetDigest() != day.GetDigest() {
+				t.Fatalf("%q does not survive another encoding: %v", data, err)
+			}
 		}
 	})
 }

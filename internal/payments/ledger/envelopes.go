@@ -10,19 +10,22 @@ import (
 
 // getKeyHolder returns the member whose key has number, or payment.NoMember.
 func (s *state) getKeyHolder(number payment.KeyNumber) int {
-	if int(number) >= len(s.keys) {
+	key := s.getKey(number.GetKeyID())
+	if key == nil || number.GetGeneration() > s.getGeneration(int(key.Member)) {
 		return payment.NoMember
 	}
-	return int(s.keys[number].Member)
+	return int(key.Member)
 }
 
 // hasWrongEnvelopeKey reports whether a transfer has an envelope that is not from a key of payer to one of payee. A retired
-// key is accepted, because a rotation hands it over to the next one.
+// key is accepted, because a rotation hands it over to the next one. That of a participant as the payee is not: no epoch
+// announces its new key, so only the refusal makes a payer read it.
 func (s *state) hasWrongEnvelopeKey(envelope *payment.Envelope, payer, payee int) bool {
 	if envelope.State == payment.EnvelopeAbsent {
 		return false
 	}
-	return s.getKeyHolder(envelope.SenderKey) != payer || s.getKeyHolder(envelope.RecipientKey) != payee
+	isStale := envelope.RecipientKey.GetGeneration() < s.getGeneration(payee)
+	return s.getKeyHolder(envelope.SenderKey) != payer || s.getKeyHolder(envelope.RecipientKey) != payee || isStale
 }
 
 // mayHoldKey reports whether key belongs to member, or to a former member whose accounts it owns.
@@ -34,7 +37,7 @@ func (s *state) mayHoldKey(member int, key payment.KeyNumber) bool {
 // handOverKey never replaces a handover, so the holder of a leaked key cannot make earlier envelopes unreadable.
 func (s *state) handOverKey(caller *application.Context, data []byte) payment.Reason {
 	added, _ := payment.DecodeHandOverKey(data) // Decode has validated it.
-	isSignedByRecipient := s.getKeyHolder(added.RecipientKey) == caller.Member && added.RecipientKey.GetKeyID() == caller.Key
+	isSignedByRecipient := s.getKeyHolder(added.RecipientKey) == caller.Member && added.RecipientKey == payment.NewKeyNumber(caller.Key, s.getGeneration(caller.Member))
 	if !isSignedByRecipient || !s.mayHoldKey(caller.Member, added.Key) {
 		return payment.ReasonNotAuthorized
 	}

@@ -54,6 +54,14 @@ func (s *state) getParticipant(member int) *participantState {
 	return &s.participants.entries[member-int(s.participants.FirstMember)]
 }
 
+// getGeneration returns that of a participant's latest keys, and 0 for any other member.
+func (s *state) getGeneration(member int) int {
+	if !s.isParticipant(member) {
+		return 0
+	}
+	return int(s.getParticipant(member).generation)
+}
+
 // getKey returns nil if no member has had key.
 func (s *state) getKey(key int) *keyState {
 	if key < len(s.keys) {

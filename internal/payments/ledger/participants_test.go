@@ -128,3 +128,15 @@ func TestMotionsRefuseUnusedNumbersAndRolesThatNeedAReplica(t *testing.T) {
 	h.applyMotion("account-quota 3 5")
 	require.DeepEqual(t, h.openSession(6, 1).readOwnDay(payment.CurrentDay).MemberNumbers, []int{0, 1, 2, 3, payment.OtherMembers})
 }
+
+func TestEnvelopeMustBeForTheLatestKeyOfAParticipant(t *testing.T) {
+	h, _, _, _ := newParticipantHarness(t)
+	changed := describeParticipant(0)
+	changed.Generation = 1
+	h.ledger.UpdateParticipants(h.block, []application.Participant{changed})
+	transfer := payment.Transfer{Creditor: "1024", CreditorMember: 1024, HasCreditorMember: true}
+	for generation, expected := range []payment.Reason{payment.ReasonWrongEnvelopeKey, payment.ReasonNone, payment.ReasonWrongEnvelopeKey} {
+		sealed := encodeWithEnvelope(transfer, payment.NewKeyNumber(firstParticipantKey+1, generation))
+		h.openSession(1, uint64(generation+2)).claimFence().requireReason(sealed, expected)
+	}
+}
