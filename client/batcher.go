@@ -25,7 +25,7 @@ type submission struct {
 // Submit executes instructions once, consecutively and in order, and waits until they are saved.
 // Concurrent calls share signed requests. It opens a session when it needs one.
 func (c *Client) Submit(ctx context.Context, instructions ...[]byte) (Result, error) {
-	call, err := newCall(instructions)
+	call, err := c.newCall(instructions)
 	if err != nil {
 		return Result{}, err
 	}
@@ -115,7 +115,7 @@ func (c *Client) sendBatches(s *Session) {
 func (c *Client) collectBatch(first *submission) (batch []*submission, call *Call, next *submission) {
 	instructionCount, payload := 0, []byte(nil)
 	for next = first; next != nil; {
-		if instructionCount+next.instructionCount > MaxInstructions || len(payload)+len(next.payload) > MaxRequestSize {
+		if instructionCount+next.instructionCount > MaxInstructions || len(payload)+len(next.payload) > c.GetMaxRequestSize() {
 			break
 		}
 		batch = append(batch, next)

@@ -42,23 +42,23 @@ type Call struct {
 }
 
 // newCall copies instructions.
-func newCall(instructions [][]byte) (*Call, error) {
-	size := 0
+func (c *Client) newCall(instructions [][]byte) (*Call, error) {
+	size, maxSize := 0, c.GetMaxRequestSize()
 	for _, instruction := range instructions {
 		size += len(instruction) + 1
 	}
-	if len(instructions) <= MaxInstructions && size <= MaxRequestSize {
+	if len(instructions) <= MaxInstructions && size <= maxSize {
 		// A length prefix has a second byte from 128 bytes.
 		payload := make([]byte, 0, size+size/128)
 		for _, instruction := range instructions {
 			payload = protocol.AppendItem(payload, instruction)
 		}
-		if size = len(payload); size <= MaxRequestSize {
+		if size = len(payload); size <= maxSize {
 			return newPackedCall(len(instructions), payload), nil
 		}
 	}
 	return nil, fmt.Errorf("%w: request has %d instructions in %d bytes, expected at most %d in %d",
-		ErrRefused, len(instructions), size, MaxInstructions, MaxRequestSize)
+		ErrRefused, len(instructions), size, MaxInstructions, maxSize)
 }
 
 func newPackedCall(instructionCount int, payload []byte) *Call {

@@ -27,7 +27,7 @@ import (
 // Limits of one request.
 const (
 	MaxInstructions = protocol.MaxRequestInstructions
-	// MaxRequestSize bounds the instructions, with up to 3 bytes of framing for each.
+	// MaxRequestSize bounds the instructions, with up to 3 bytes of framing for each. See also Client.GetMaxRequestSize.
 	MaxRequestSize = protocol.MaxRequestSize
 )
 
@@ -80,11 +80,14 @@ type Client struct {
 	lastStream uint32
 }
 
-// Open returns a client for the member that owns a replica directory, with the member's client key.
+// Open returns a client for the member that owns a replica's or participant's directory, with the member's client key.
 func Open(replicaDirectory string, options ...Option) (*Client, error) {
 	directory, err := bootstrap.LoadDirectory(context.Background(), replicaDirectory, bootstrap.Options{ReadKey: (*config.Directory).ReadClientKey})
 	if err != nil {
 		return nil, err
+	}
+	if directory.IsParticipant() {
+		return OpenParticipant(directory, config.ClientKeyFileName, options...)
 	}
 	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadClientKey)
 	if err != nil {
@@ -103,8 +106,12 @@ func New(cluster *Cluster, key ed25519.PrivateKey, options ...Option) (*Client, 
 	if err != nil {
 		return nil, err
 	}
+	return newClient(cluster, first, epochs, options)
+}
+
+func newClient(cluster *Cluster, first *credentials, epochs *protocol.Epochs, options []Option) (_ *Client, err error) {
 	c := &Client{
-		cluster: cluster, member: epochs.Latest().ClientKeys[first.id].Member, startTime: time.Now(), logger: slog.New(slog.DiscardHandler),
+		cluster: cluster, member: epochs.Latest().GetKeyOwner(first.id), startTime: time.Now(), logger: slog.New(slog.DiscardHandler),
 		submissions: make(chan *submission), sessions: make(map[uint32]*Session),
 	}
 	c.credentials.Store(first)
@@ -115,7 +122,7 @@ func New(cluster *Cluster, key ed25519.PrivateKey, options ...Option) (*Client, 
 	for _, applyOption := range options {
 		applyOption(c)
 	}
-	c.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: key, GetEpochs: c.GetEpochs, AdoptEpochs: c.adoptEpochs})
+	c.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: first.privateKey, GetEpochs: c.GetEpochs, AdoptEpochs: c.adoptEpochs})
 	if err != nil {
 		return nil, err
 	}

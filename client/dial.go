@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -82,10 +83,15 @@ func (r *replica) runHandshake(ctx context.Context, tcp *net.TCPConn) (*link.Con
 		return nil, err
 	}
 	if r.needsProofs.Swap(false) {
-		return nil, cmp.Or(r.client.endpoint.ExchangeProofs(ctx, secured), r.failures.GetFailure(), ErrNotConnected)
+		err := r.client.endpoint.ExchangeProofs(ctx, secured)
+		r.refusesKey.Store(errors.Is(err, handshake.ErrUnknownKey))
+		return nil, cmp.Or(err, r.failures.GetFailure(), ErrNotConnected)
 	}
 	secured.SetQueueLimit(sendQueueLimit)
 	_, err = handshake.ExchangeHellos(ctx, secured, r.client.endpoint.NewHello())
 	r.needsProofs.Store(err != nil && ctx.Err() == nil)
+	if err == nil {
+		r.refusesKey.Store(false)
+	}
 	return secured, err
 }

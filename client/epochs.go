@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/bootstrap"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -21,6 +22,14 @@ type credentials struct {
 
 func newCredentials(id protocol.KeyID, key ed25519.PrivateKey) *credentials {
 	return &credentials{id, key, signing.NewPrivateKey([ed25519.SeedSize]byte(key.Seed()))}
+}
+
+// getRequestKey returns protocol.Request.PublicKey.
+func (c *credentials) getRequestKey() *signing.PublicKey {
+	if !c.id.IsParticipant() {
+		return nil
+	}
+	return new(signing.PublicKey(config.GetPublicKey(c.privateKey)))
 }
 
 // findCredentials looks for key in the epochs of cluster, and then in those of its replicas.
@@ -61,7 +70,7 @@ func (c *Client) CheckKey() error {
 }
 
 func (c *Client) checkKeyLocked() error {
-	if id, committee := c.credentials.Load().id, c.GetEpochs().Latest(); committee.ClientKeys[id].IsRetired {
+	if id, committee := c.credentials.Load().id, c.GetEpochs().Latest(); committee.IsKeyRetired(id) {
 		return fmt.Errorf("%w: key %d of member %d does not count in epoch %d", ErrKeyRetired, id, c.member, committee.Epoch)
 	}
 	return nil

@@ -29,7 +29,7 @@ func limitSendDelay(remaining time.Duration) time.Duration {
 func (s *Session) TrySendAll(requests [][][]byte) (calls []*Call, err error) {
 	var queueCost int64
 	for _, instructions := range requests {
-		call, err := newCall(instructions)
+		call, err := s.client.newCall(instructions)
 		if err != nil {
 			return nil, err
 		}

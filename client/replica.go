@@ -32,6 +32,8 @@ type replica struct {
 
 	// needsProofs is set by a refusal, which may mean that the client's own key is retired.
 	needsProofs atomic.Bool
+	// refusesKey is set while the replica's latest statement is that the client's key is not in force.
+	refusesKey atomic.Bool
 
 	// The client's mutex guards these fields. endAttempt ends the current dial, connection or delay.
 	connection  *connection

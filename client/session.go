@@ -109,7 +109,7 @@ func (c *Client) OpenSession(ctx context.Context, options SessionOptions) (*Sess
 }
 
 func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) (*Session, error) {
-	origin := *cmp.Or(options.Origin, new(c.Member()))
+	origin := *cmp.Or(options.Origin, new(c.getDefaultOrigin()))
 	if origin < 0 || origin >= len(c.listReplicas()) {
 		return nil, fmt.Errorf("origin is %d, expected 0 to %d", origin, len(c.listReplicas())-1)
 	}
@@ -133,7 +133,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 	s.timer = time.AfterFunc(session.Never, func() { s.update(func(time.Duration) { s.timerAt = session.Never }) })
 	s.state = session.New(session.Config{
 		Committee: c.GetEpochs().Latest(), Key: c.credentials.Load().id, Signer: c.credentials.Load().signer, Stream: s.stream,
-		Origin: protocol.MemberID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
+		PublicKey: c.credentials.Load().getRequestKey(), Origin: protocol.MemberID(origin), Fence: options.Fence, SubscribeToAll: options.SubscribeToAll,
 		NumberAtTimeZero: uint64(max(c.startTime.UnixMicro(), 0)),
 		WindowWeight:     cmp.Or(options.WindowSize, DefaultWindowSize),
 		ScalesWindow:     options.WindowSize == 0,
@@ -173,7 +173,7 @@ func (s *Session) Registration() Registration { return s.registration }
 // Send queues instructions as one request and returns without waiting for its outcome. It blocks
 // while the queue is full. It copies instructions. An error wraps ErrRefused.
 func (s *Session) Send(ctx context.Context, instructions [][]byte) (*Call, error) {
-	call, err := newCall(instructions)
+	call, err := s.client.newCall(instructions)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +187,7 @@ func (s *Session) Send(ctx context.Context, instructions [][]byte) (*Call, error
 // runs once when the call has finished, in the order of sending. onDone delays the session while it
 // runs and must not call a method of the Session or the Client.
 func (s *Session) TrySend(instructions [][]byte, onDone func(*Call)) error {
-	call, err := newCall(instructions)
+	call, err := s.client.newCall(instructions)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ Nothing is deleted; see "viewsync prune". With history.keep_gib in settings.toml
   viewsync verify --dir cluster/replica-0 --archive-only`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := config.LoadDirectory(path)
+			directory, err := config.RequireReplicaDirectory(config.LoadDirectory(path))
 			if err != nil {
 				return err
 			}

@@ -35,7 +35,7 @@ IDs expire for good. Run the command on the replica's machine. The replica may b
 			if err := checkStatedTime(arguments[0], now); err != nil {
 				return err
 			}
-			directory, err := config.LoadDirectory(path)
+			directory, err := config.RequireReplicaDirectory(config.LoadDirectory(path))
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -68,7 +69,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 			return err
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, err := paymentconfig.LoadDirectory(path)
+			directory, err := config.RequireReplicaDirectory(paymentconfig.LoadDirectory(path))
 			if err != nil {
 				return err
 			}

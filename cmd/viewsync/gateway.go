@@ -23,7 +23,7 @@ func newGatewayCommand() *cobra.Command {
 		Short: "Run the member's HTTP API without its replica",
 		Long: `Run the member's HTTP API in the foreground, without its replica. "viewsync replica" runs a gateway
 too, unless settings.toml has disabled = true under [gateway]. A member may run several, each with its
-own directory; they find each other, and one takes over when another fails.
+own directory; they find each other, and one takes over when another fails. A participant runs only this.
 Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,
@@ -43,7 +43,7 @@ Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
 			}
 		},
 	}
-	addDirectoryFlag(command, &path, "the member's replica directory")
+	addDirectoryFlag(command, &path, "the directory of the member's replica, or that of a participant")
 	addPeerFlag(command, &peerAddress)
 	command.Flags().StringVar(&adminAddress, "admin-address", "", "HOST:PORT that serves /livez, /readyz, /metrics and /v1/status without a token")
 	return command

@@ -84,7 +84,7 @@ func (f *clusterFlags) completeOptions(command *cobra.Command, memberCount int, 
 }
 
 func listMemberNames(cluster *config.Cluster) []string {
-	members := cluster.ListMembers()
+	members := append(cluster.ListMembers(), cluster.Participants...)
 	names := make([]string, len(members))
 	for id, replica := range members {
 		names[id] = replica.Name
@@ -110,7 +110,7 @@ func convertAccountsFile(ctx context.Context, path string, cluster *config.Clust
 		return nil, err
 	}
 	accounts := openingAccounts{AccountOptions: csvfile.AccountOptions{Currency: currency, MemberNames: memberNames, IgnoredColumns: ignoredColumns}}
-	err = accounts.readFile(ctx, path, len(cluster.Replicas), cluster.FormatVersion)
+	err = accounts.readFile(ctx, path, cluster.CountGenesisMembers(), cluster.FormatVersion)
 	return accounts.genesisFile, err
 }
 
@@ -149,7 +149,7 @@ func (a *openingAccounts) printTotals(output io.Writer, cluster *config.Cluster,
 	fmt.Fprintf(table, "ID\tNAME\tACCOUNTS\tTOTAL (%s)\tBANK CODES\n", a.Currency.Code)
 	for id, total := range a.builder.ListTotals() {
 		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\n",
-			id, cluster.Replicas[id].Name, total.AccountCount, a.Currency.FormatAmount(total.Balance), formatBankCodes(codesByOwner[id]))
+			id, cluster.GetGenesisMember(id).Name, total.AccountCount, a.Currency.FormatAmount(total.Balance), formatBankCodes(codesByOwner[id]))
 	}
 	if shared := codesByOwner[ledger.SeveralOwners]; len(shared) > 0 {
 		fmt.Fprintf(table, "\nSeveral firms have accounts under these bank codes, so they are unassigned; see --bank-code: %s\n", formatBankCodes(shared))

@@ -17,9 +17,9 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a trial cluster: cluster.toml and one directory per replica",
-		Long: `Create a trial cluster: DIR/cluster.toml and a self-contained DIR/replica-<i> for each replica.
-It never overwrites. All private keys are generated on this machine; independent firms use
-"viewsync setup" instead.`,
+		Long: `Create a trial cluster: DIR/cluster.toml and a self-contained DIR/replica-<i> for each replica,
+and DIR/participant-<i> for each participant. It never overwrites. All private keys are generated on
+this machine; independent firms use "viewsync setup" instead.`,
 		Example: `  viewsync init --dir cluster --replicas 4
   viewsync init --dir cluster --replicas 4 --hosts host0,host1,host2,host3 --accounts accounts.csv`,
 		Args: cobra.NoArgs,
@@ -28,8 +28,12 @@ It never overwrites. All private keys are generated on this machine; independent
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Created %d replicas in %s; the cluster tolerates %d faulty.\nFingerprint: %s\n",
-				len(cluster.Replicas), flags.directory, cluster.ToProtocol().MaxFaulty(), cluster.Fingerprint)
+			created := fmt.Sprintf("%d replicas", len(cluster.Replicas))
+			if len(cluster.Participants) > 0 {
+				created = fmt.Sprintf("%d participants and %s", len(cluster.Participants), created)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Created %s in %s; the cluster tolerates %d faulty.\nFingerprint: %s\n",
+				created, flags.directory, cluster.ToProtocol().MaxFaulty(), cluster.Fingerprint)
 			return nil
 		},
 	}
@@ -51,6 +55,8 @@ func (f *initFlags) addFlags(command *cobra.Command, directoryUsage string) {
 	f.options = config.NewInitOptions(protocol.MinReplicas)
 	addDirectoryFlag(command, &f.directory, directoryUsage)
 	command.Flags().IntVar(&f.options.ReplicaCount, "replicas", f.options.ReplicaCount, "number of replicas, at least 4")
+	command.Flags().IntVar(&f.options.ParticipantCount, "participants", 0,
+		"number of members without a replica, whose numbers and gateway ports follow those of the replicas; such a cluster admits no further replica")
 	command.Flags().IntVar(&f.options.BasePort, "base-port", f.options.BasePort,
 		"replica i uses four ports from base-port + 4i: peer, client, admin, gateway")
 	command.Flags().DurationVar(&f.dayLength, "business-day-length", 0, "for rehearsals on a trial cluster: close a business day this often, in whole seconds")
@@ -62,7 +68,12 @@ func (f *initFlags) initializeCluster(command *cobra.Command) (*config.Cluster, 
 	if err := f.options.Validate(); err != nil {
 		return nil, err
 	}
-	accounts, err := f.completeOptions(command, f.options.ReplicaCount, nil)
+	if f.options.Currency == "" {
+		if err := refuseFlags(command, "a cluster without a currency", "participants"); err != nil {
+			return nil, err
+		}
+	}
+	accounts, err := f.completeOptions(command, f.options.ReplicaCount+f.options.ParticipantCount, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -16,16 +16,16 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-func newKeyring(directory *config.Directory, getEpochs func() *protocol.Epochs, queryLedger func([]byte) ([]byte, error)) *envelope.Keyring {
+func newKeyring(directory *config.Directory, keys *envelope.ClusterDirectory, queryLedger func([]byte) ([]byte, error)) *envelope.Keyring {
 	return envelope.NewKeyring(envelope.Config{
-		ClusterID: getEpochs().Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID),
-		Keys: &envelope.EpochDirectory{GetEpochs: getEpochs}, FindPrivateKey: directory.FindKey, QueryLedger: queryLedger,
+		ClusterID: keys.GetEpochs().Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID),
+		Keys: keys, FindPrivateKey: directory.FindKey, QueryLedger: queryLedger,
 	})
 }
 
 // newOnlineKeyring returns the keyring of directory, whose earlier keys come from a running replica.
 func newOnlineKeyring(ctx context.Context, directory *config.Directory, reader *query.Reader, timeout time.Duration) *envelope.Keyring {
-	return newKeyring(directory, reader.GetEpochs, func(query []byte) ([]byte, error) {
+	return newKeyring(directory, envelope.NewParticipantCache(reader).NewDirectory(), func(query []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		response, _, err := reader.QueryApplication(ctx, query)
@@ -35,14 +35,24 @@ func newOnlineKeyring(ctx context.Context, directory *config.Directory, reader *
 
 type verifyFunc = func(*audit.Replica, context.Context, application.Application) (*audit.Report, error)
 
-// newOfflineKeyring returns the keyring for the audit of a stopped replica, and sets replica.OnEpochs. A key is handed over
-// after its payments, so a retired key costs an audit of its own.
+// newOfflineKeyring returns the keyring for the audit of a stopped replica, and sets replica.OnEpochs and OnParticipants.
+// A key is handed over after its payments, so a retired key costs an audit of its own.
 func newOfflineKeyring(ctx context.Context, directory *config.Directory, replica *audit.Replica, verify verifyFunc) (*envelope.Keyring, error) {
 	var epochs atomic.Pointer[protocol.Epochs]
 	epochs.Store(directory.Cluster.GetEpochs())
-	replica.OnEpochs = epochs.Store
+	var participants atomic.Pointer[protocol.Participants]
+	replica.OnEpochs, replica.OnParticipants = epochs.Store, participants.Store
+	keys := &envelope.ClusterDirectory{
+		EpochDirectory: envelope.EpochDirectory{GetEpochs: epochs.Load},
+		FindParticipant: func(index, generation int) (*protocol.Participant, error) {
+			if entries := participants.Load().ListEntries(); index < len(entries) && generation < len(entries[index].Generations) {
+				return entries[index], nil
+			}
+			return nil, nil
+		},
+	}
 	if !mayNeedHandovers(directory) {
-		return newKeyring(directory, epochs.Load, func([]byte) ([]byte, error) { return payment.EncodeHandovers(nil), nil }), nil
+		return newKeyring(directory, keys, func([]byte) ([]byte, error) { return payment.EncodeHandovers(nil), nil }), nil
 	}
 	audited, err := ledgerconfig.NewLedger(directory)
 	if err != nil {
@@ -51,7 +61,7 @@ func newOfflineKeyring(ctx context.Context, directory *config.Directory, replica
 	if _, err := verify(new(*replica), ctx, audited); err != nil {
 		return nil, err
 	}
-	return newKeyring(directory, epochs.Load, func(query []byte) ([]byte, error) {
+	return newKeyring(directory, keys, func(query []byte) ([]byte, error) {
 		return audited.Query(application.Context{Member: directory.Self.ID}, query)
 	}), nil
 }

@@ -28,7 +28,8 @@ func newLocalCommand() *cobra.Command {
 		Short: "Run every replica of a cluster directory on this machine until interrupted",
 		Long: `Run every replica of DIR as its own process until interrupted. If DIR has no cluster, it is first
 initialized as by "viewsync init"; otherwise the other flags must match it. Replica i logs to
-DIR/replica-<i>.log. A replica that is killed stays down until you start it with "viewsync replica".`,
+DIR/replica-<i>.log. A replica that is killed stays down until you start it with "viewsync replica".
+The gateways of the participants run in this process.`,
 		Example: `  viewsync local --dir cluster
   viewsync local --dir cluster31 --replicas 31 --account-count 3000000 --base-port 8000`,
 		Args: cobra.NoArgs,
@@ -58,7 +59,8 @@ func (f *initFlags) checkExistingCluster(command *cobra.Command, cluster *config
 	parameters := cluster.GetParameters()
 	existingValues := map[string]any{
 		"dir": f.directory, "accounts": f.accountsPath, "replicas": len(cluster.Replicas), "base-port": basePort,
-		"name": cluster.Name, "currency": cluster.Currency, "account-count": cluster.Genesis.AccountCount,
+		"participants": len(cluster.Participants),
+		"name":         cluster.Name, "currency": cluster.Currency, "account-count": cluster.Genesis.AccountCount,
 		"checkpoint-bytes": cluster.Checkpoint.IntervalBytes, "checkpoint-blocks": cluster.Checkpoint.IntervalBlocks,
 		"status-interval": parameters.StatusInterval, "base-timeout": parameters.BaseTimeout, "lane-weight": parameters.LaneWeight,
 		"ignore-column": command.Flag("ignore-column").Value,
@@ -122,7 +124,12 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 		}
 		return err
 	}
-	if err := errors.Join(cluster.Start(observers...), printLocalCluster(output, cluster)); err != nil {
+	participants, err := startLocalParticipants(ctx, directory, cluster.Config, progress)
+	if err != nil {
+		return err
+	}
+	defer participants.Close()
+	if err := errors.Join(cluster.Start(observers...), printLocalCluster(output, cluster, participants)); err != nil {
 		return err
 	}
 	for runningCount := len(ids); runningCount > 0; runningCount-- {
@@ -136,7 +143,7 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 	return errors.New("every replica has exited")
 }
 
-func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) error {
+func printLocalCluster(output io.Writer, cluster *localcluster.Cluster, participants *localParticipants) error {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "ID\tPID\tGATEWAY\tSTATUS PAGE\tLOG")
 	for _, id := range cluster.ListRunning() {
@@ -144,6 +151,7 @@ func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) error {
 		fmt.Fprintf(table, "%d\t%d\thttp://%s\thttp://%s\t%s\n",
 			id, cluster.GetPID(id), replica.GatewayAddress, replica.AdminAddress, cluster.GetLogPath(id))
 	}
+	participants.printSummary(table)
 	fmt.Fprintf(table, "\nThe cluster is ready. Inspect it with: viewsync status --dir %s\nPress Ctrl-C to stop it.\n", cluster.Directory)
 	return table.Flush()
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,6 +83,20 @@ type memberRow struct {
 	ReplicaKey    config.Hex32 `json:"replica_key"`
 }
 
+func appendParticipantRows(rows []memberRow, committee *protocol.Committee, participants []*protocol.Participant) []memberRow {
+	for index, participant := range participants {
+		row := memberRow{
+			ID: int(committee.GetFirstParticipant()) + index, Name: participant.Name, Active: true, Role: "participant",
+			Suspended: participant.Status == protocol.ParticipantSuspended, ReplicaKey: config.NewParticipantMember(participant).ReplicaKey,
+		}
+		if participant.Status == protocol.ParticipantRemoved {
+			row.Active, row.Role = false, protocol.RoleRetired.String()
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
 func newMembersListCommand() *cobra.Command {
 	var isJSON, savesEpochs bool
 	command := newMemberCommand(&cobra.Command{
@@ -104,6 +119,13 @@ func newMembersListCommand() *cobra.Command {
 				committee.IsActive(id) && committee.ListClientKeys(id) == nil, member.PeerAddress, member.ClientAddress, member.ReplicaKey,
 			})
 		}
+		if err := run.callCluster(func(ctx context.Context) error {
+			participants, err := run.ReadParticipants(ctx)
+			rows = appendParticipantRows(rows, committee, participants)
+			return err
+		}); err != nil {
+			return err
+		}
 		if isJSON {
 			return json.NewEncoder(run.output).Encode(rows)
 		}
@@ -114,7 +136,7 @@ func newMembersListCommand() *cobra.Command {
 			if row.Suspended {
 				key = "suspended"
 			}
-			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\n", row.ID, row.Name, row.Active, row.Role, row.PeerAddress, key)
+			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\n", row.ID, row.Name, row.Active, row.Role, cmp.Or(row.PeerAddress, "-"), key)
 		}
 		fmt.Fprintf(table, "\nEpoch %d, protocol version %d: %d voters, quorum %d, configuration %s\n",
 			committee.Epoch, committee.Version, committee.VoterCount(), committee.Quorum(), committee.Digest())

@@ -26,6 +26,7 @@ type proposalSyntax struct {
 var proposalSyntaxes = []proposalSyntax{
 	{governance.KindAdd, "add DESCRIPTOR", "Add a firm, which votes once its replica has caught up", "add epsilon.toml"},
 	{governance.KindAddObserver, "add-observer DESCRIPTOR", "Add an auditor or a standby site, which does not vote", "add-observer auditor.toml"},
+	{governance.KindAddParticipants, "add-participants DESCRIPTOR...", "Add up to 500 firms that run only a gateway", "add-participants banks/*.toml"},
 	{governance.KindPromote, "promote MEMBER", "Make an observer a voter", "promote 31"},
 	{governance.KindRemove, "remove MEMBER", "Remove a member for good", "remove 7 --evidence evidence.json"},
 	{governance.KindReplace, "replace MEMBER DESCRIPTOR", "Add a firm, and remove a member when that firm starts to vote", "replace 7 epsilon.toml"},
@@ -70,8 +71,10 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 	if s.kind == governance.KindRemove || s.kind == governance.KindSuspend || s.kind == governance.KindReplace {
 		command.Flags().StringVar(&evidencePath, "evidence", "", "file from /v1/evidence that proves an equivocation of the member to every reviewer")
 	}
-	if s.kind == governance.KindMotion {
+	if strings.HasSuffix(s.use, "...") {
 		command.Args = cobra.MinimumNArgs(1)
+	}
+	if s.kind == governance.KindMotion {
 		command.Long = s.short + ". The payment ledger has these motions:\n\n  " + strings.Join(ledger.ListMotionUsages(), "\n  ")
 	}
 	return command
@@ -89,6 +92,10 @@ func (s proposalSyntax) parseChange(arguments []string, version protocol.Version
 			change.Member = protocol.MemberID(member)
 		case "DESCRIPTOR":
 			if keyProofs, err = membership.LoadDescriptor(change, argument, version); err != nil {
+				return nil, nil, err
+			}
+		case "DESCRIPTOR...":
+			if err := membership.LoadApplicant(change, argument); err != nil {
 				return nil, nil, err
 			}
 		default:

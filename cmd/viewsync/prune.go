@@ -28,7 +28,7 @@ member's archive files into DIR/archive first, without overwriting any (cp -n).`
   viewsync prune --dir cluster/replica-0 --keep-gib 100`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := config.LoadDirectory(path)
+			directory, err := config.RequireReplicaDirectory(config.LoadDirectory(path))
 			if err != nil {
 				return err
 			}

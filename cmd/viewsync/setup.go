@@ -33,13 +33,20 @@ func newSetupCommand() *cobra.Command {
 func newSetupKeysCommand() *cobra.Command {
 	var directory, name, host string
 	var basePort int
+	var isParticipant bool
 	command := &cobra.Command{
 		Use:     "keys",
 		Short:   "Generate one firm's private keys and public descriptor",
 		Example: "  viewsync setup keys --dir replica --name 'Alpha Bank' --host viewsync.alpha.example",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := setup.CreateMember(directory, name, config.NewAddresses(host, basePort)); err != nil {
+			addresses := config.NewAddresses(host, basePort)
+			if isParticipant {
+				addresses = config.Addresses{GatewayAddress: addresses.GatewayAddress}
+			} else if host == "" {
+				return errors.New(`required flag(s) "host" not set`)
+			}
+			if err := setup.CreateMember(directory, name, addresses); err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Send %s to whoever assembles the cluster, or to a member of a running one. The other files in %s are secret.\n",
@@ -49,7 +56,9 @@ func newSetupKeysCommand() *cobra.Command {
 	}
 	addDirectoryFlag(command, &directory, "replica directory to create; it must be absent or empty")
 	addRequiredFlag(command, &name, "name", "name of the firm")
-	addRequiredFlag(command, &host, "host", "host name or IP address at which the other firms reach the replica")
+	command.Flags().StringVar(&host, "host", "", "host name or IP address at which the other firms reach the replica; required without --participant")
+	command.Flags().BoolVar(&isParticipant, "participant", false, "for a firm that runs only a gateway, and joins a running cluster")
+	command.MarkFlagsMutuallyExclusive("host", "participant")
 	command.Flags().IntVar(&basePort, "base-port", config.DefaultBasePort, "first of four ports: peer, client, admin, gateway")
 	return command
 }
@@ -125,7 +134,8 @@ func newSetupJoinCommand() *cobra.Command {
 		Use:   "join",
 		Short: "Initialize one firm's directory for the agreed cluster",
 		Long: `Initialize one firm's directory for the agreed cluster. Run it once, before the replica's first start.
-After a lost disk do not run it again: restore the files outside data/ and start the replica.`,
+After a lost disk do not run it again: restore the files outside data/ and start the replica.
+A participant runs it after the members have admitted it, and needs no --accounts.`,
 		Example: "  viewsync setup join --dir replica --cluster cluster.toml --accounts accounts.csv --fingerprint HEX",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -136,7 +146,13 @@ After a lost disk do not run it again: restore the files outside data/ and start
 			if !strings.EqualFold(fingerprint, cluster.Fingerprint.String()) {
 				return fmt.Errorf("%s has fingerprint %s, expected %s", clusterPath, cluster.Fingerprint, fingerprint)
 			}
-			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster)[:len(cluster.Replicas)], ignoredColumns)
+			if descriptor, err := config.LoadDescriptor(filepath.Join(path, config.DescriptorFileName)); err == nil && descriptor.IsParticipant() {
+				if err := refuseFlags(command, "a participant", "accounts", "ignore-column"); err != nil {
+					return err
+				}
+				return joinAsParticipant(command.Context(), command.OutOrStdout(), path, cluster, peerAddress)
+			}
+			genesisFile, err := convertAccountsFile(command.Context(), accountsPath, cluster, listMemberNames(cluster)[:cluster.CountGenesisMembers()], ignoredColumns)
 			if err != nil {
 				return err
 			}

@@ -69,6 +69,9 @@ balances; so far, if the day is open. It reads the log and the archive of the me
 }
 
 func writeAuditedStatement(command *cobra.Command, directory *config.Directory, request statement.Request, isArchiveOnly bool) error {
+	if _, err := config.RequireReplicaDirectory(directory, nil); err != nil {
+		return err
+	}
 	server.TuneGarbageCollector()
 	ledger, ledgerError := ledgerconfig.NewLedger(directory)
 	replica, replicaError := newAuditedReplica(directory, command.ErrOrStderr())
@@ -99,7 +102,10 @@ func writeReplicaStatement(ctx context.Context, output io.Writer, directory *con
 		return err
 	}
 	defer connection.Close()
-	reader := query.NewReplicaReader(connection.GetEpochs(), connection.Query, request.Member).Reader
+	reader := connection.GetReader()
+	if !directory.IsParticipant() {
+		reader = query.NewReplicaReader(connection.GetEpochs(), connection.Query, request.Member).Reader
+	}
 	headContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	head, err := readStatementHead(headContext, connection, reader, request.Date)
@@ -114,6 +120,9 @@ func writeReplicaStatement(ctx context.Context, output io.Writer, directory *con
 // readStatementHead needs no quorum for a day that the replica knows to be closed. For any other, only an ordered
 // read proves that the replica is not stale.
 func readStatementHead(ctx context.Context, connection *client.Client, reader *query.Reader, date payment.Date) (statement.Head, error) {
+	if reader.IsParticipant() { // It trusts no single replica.
+		return orderStatementHead(ctx, connection)
+	}
 	answer, sequence, err := reader.QueryApplication(ctx, payment.AppendReadDay(nil, payment.CurrentDay))
 	if err != nil {
 		return statement.Head{}, fmt.Errorf("the replica is not running or has not caught up (--offline reads a stopped one): %w", err)
@@ -129,6 +138,7 @@ func orderStatementHead(ctx context.Context, connection *client.Client) (stateme
 	if err != nil {
 		return statement.Head{}, fmt.Errorf("read the current business day, which needs a quorum: %w", err)
 	}
+	connection.GetReader().RaiseMinimumSequence(protocol.Sequence(results.Sequence))
 	return statement.Head{
 		Position: api.Position{Sequence: protocol.Sequence(results.Sequence), Index: uint32(results.Index)}, Result: results.Results[0],
 		ReadLater: func(ctx context.Context) (statement.Head, error) { return orderStatementHead(ctx, connection) },

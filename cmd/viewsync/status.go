@@ -120,7 +120,7 @@ func loadStatusTarget(path string) (statusTarget, error) {
 		}
 		return statusTarget{cluster, cluster.ListIDs()}, nil
 	}
-	directory, err := config.LoadDirectory(path)
+	directory, err := config.RequireReplicaDirectory(config.LoadDirectory(path))
 	if err != nil {
 		return statusTarget{}, err
 	}

@@ -31,7 +31,7 @@ The first defect ends the audit with exit code 1.`,
   viewsync verify --dir cluster/replica-0 --archive-only --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := config.LoadDirectory(path)
+			directory, err := config.RequireReplicaDirectory(config.LoadDirectory(path))
 			if err != nil {
 				return err
 			}

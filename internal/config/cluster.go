@@ -42,9 +42,13 @@ type Cluster struct {
 	// Application holds the application's parameters. Format 1 has neither it nor Protocol.
 	Application map[string]string `toml:"application,omitempty"`
 	Replicas    []Replica         `toml:"replicas"`
+	// Participants are the first members without a replica. Their numbers follow those of Replicas.
+	Participants []Replica `toml:"participants,omitempty"`
 
 	// proofs lead from the file's committee to the latest known one. They are verified.
 	proofs []*protocol.EpochProof
+	// applicants is Participants as every committee shares it.
+	applicants []protocol.Applicant
 }
 
 // Genesis selects the opening accounts: those of genesis.bin if FileSHA256 is set, otherwise
@@ -141,7 +145,7 @@ func (c *Cluster) validate() error {
 		return fmt.Errorf("checkpoint interval is %d blocks, expected at least 1", c.Checkpoint.IntervalBlocks)
 	}
 	parameters := c.GetParameters()
-	return cmp.Or(parameters.Validate(), c.validateReplicas())
+	return cmp.Or(parameters.Validate(), c.validateReplicas(), c.validateParticipants())
 }
 
 func (c *Cluster) validateReplicas() error {
@@ -151,7 +155,7 @@ func (c *Cluster) validateReplicas() error {
 		if replica.ID != index {
 			return fmt.Errorf("[[replicas]] table at index %d has id %d, expected %d", index, replica.ID, index)
 		}
-		if err := replica.validate(); err != nil {
+		if err := cmp.Or(replica.RequireReplica(), replica.validate()); err != nil {
 			return fmt.Errorf("replica %d: %w", index, err)
 		}
 		for _, value := range []string{
@@ -202,6 +206,10 @@ func (c *Cluster) computeFingerprint() Hex32 {
 			appendBytes([]byte(key))
 			appendBytes([]byte(c.Application[key]))
 		}
+	}
+	// A participant's name is replicated state, unlike that of a replica.
+	for index := range c.applicants {
+		appendBytes(protocol.Encode(&c.applicants[index]))
 	}
 	return sha256.Sum256(content)
 }

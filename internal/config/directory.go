@@ -89,6 +89,9 @@ func LoadDirectoryForCluster(path string, cluster *Cluster) (*Directory, error) 
 	if err != nil {
 		return nil, err
 	}
+	if member.IsParticipant() {
+		return loadParticipantDirectory(path, cluster, member)
+	}
 	committee := cluster.GetEpochs().Latest()
 	index := slices.IndexFunc(committee.ClientKeys, func(key protocol.ClientKey) bool { return Hex32(key.PublicKey) == member.ClientKey })
 	if index < 0 || !cluster.hadKeys(committee.ClientKeys[index].Member, member.ReplicaKey, member.GatewayKey) {
@@ -178,6 +181,9 @@ var ErrMemberRemoved = errors.New("the member has left the cluster")
 
 func (d *Directory) readKey(fileName string, expected Hex32) (ed25519.PrivateKey, error) {
 	path := filepath.Join(d.Path, fileName)
+	if d.IsParticipant() {
+		return ReadPrivateKey(path) // See ListKeyCandidates.
+	}
 	next, nextErr := ReadPrivateKey(path + NextKeySuffix)
 	if nextErr == nil && GetPublicKey(next) == expected {
 		return next, nil

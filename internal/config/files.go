@@ -23,8 +23,8 @@ const (
 	publicDirectoryMode  = 0o755
 	replicaDirectoryMode = 0o700
 
-	// maxFileSize is several times the size of a cluster file with protocol.MaxReplicas replicas.
-	maxFileSize = 4 << 20
+	// maxFileSize exceeds the size of a cluster file with protocol.MaxMembers members.
+	maxFileSize = 8 << 20
 )
 
 // ErrInvalidFile means that a file was read and that its content is wrong, so reading it again cannot help.

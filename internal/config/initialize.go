@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/durablefile"
 )
 
@@ -19,6 +20,8 @@ const initializeConcurrency = 16
 type InitOptions struct {
 	ClusterOptions
 	ReplicaCount int
+	// ParticipantCount members have no replica. Their gateways have the ports after those of the replicas.
+	ParticipantCount int
 	// Hosts are assigned round-robin: replica i runs on Hosts[i % len(Hosts)].
 	Hosts []string
 	// BasePort is the first of the PortsPerReplica * ReplicaCount consecutive ports.
@@ -43,29 +46,38 @@ func (o InitOptions) Validate() error {
 	if len(o.Hosts) == 0 || len(o.Hosts) > o.ReplicaCount {
 		return fmt.Errorf("host count is %d, expected 1 to %d, the replica count", len(o.Hosts), o.ReplicaCount)
 	}
-	if highest := maxPort + 1 - PortsPerReplica*o.ReplicaCount; o.BasePort < 1 || o.BasePort > highest {
+	if o.ParticipantCount < 0 || o.ParticipantCount > protocol.MaxParticipants {
+		return fmt.Errorf("participant count is %d, expected 0 to %d", o.ParticipantCount, protocol.MaxParticipants)
+	}
+	if highest := maxPort + 1 - PortsPerReplica*o.ReplicaCount - o.ParticipantCount; o.BasePort < 1 || o.BasePort > highest {
 		return fmt.Errorf("base port is %d, expected 1 to %d for %d replicas", o.BasePort, highest, o.ReplicaCount)
 	}
 	return nil
 }
 
-// Initialize writes the cluster file and every replica directory into directory, which must be absent
+func (o InitOptions) getAddresses(id int) Addresses {
+	if id >= o.ReplicaCount {
+		return NewParticipantAddresses(o.BasePort + PortsPerReplica*o.ReplicaCount + id - o.ReplicaCount)
+	}
+	return NewAddresses(o.Hosts[id%len(o.Hosts)], o.BasePort+PortsPerReplica*id)
+}
+
+// Initialize writes the cluster file and every member's directory into directory, which must be absent
 // or empty. After an error it holds nothing that Initialize wrote.
 func Initialize(directory string, options InitOptions, formatStore StoreFormatter) (*Cluster, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	secrets := make([]*memberSecrets, options.ReplicaCount)
-	members := make([]Member, options.ReplicaCount)
+	secrets := make([]*memberSecrets, options.ReplicaCount+options.ParticipantCount)
+	members := make([]Member, len(secrets))
 	for id := range members {
-		addresses := NewAddresses(options.Hosts[id%len(options.Hosts)], options.BasePort+PortsPerReplica*id)
-		generated, err := generateSecrets("member-"+strconv.Itoa(id), addresses)
+		generated, err := generateSecrets("member-"+strconv.Itoa(id), options.getAddresses(id))
 		if err != nil {
 			return nil, err
 		}
 		secrets[id], members[id] = generated, generated.member
 	}
-	cluster, err := AssembleCluster(members, options.ClusterOptions)
+	cluster, err := AssembleCluster(members[:options.ReplicaCount], options.ClusterOptions, members[options.ReplicaCount:]...)
 	if err != nil {
 		return nil, err
 	}
@@ -77,26 +89,29 @@ func Initialize(directory string, options InitOptions, formatStore StoreFormatte
 	if err := cluster.Write(clusterPath); err != nil {
 		return nil, err
 	}
-	if err := writeReplicaDirectories(directory, cluster, secrets, options.GenesisFile, formatStore); err != nil {
+	if err := writeMemberDirectories(directory, cluster, secrets, options.GenesisFile, formatStore); err != nil {
 		for id := range members {
-			err = errors.Join(err, os.RemoveAll(GetReplicaPath(directory, id)))
+			err = errors.Join(err, os.RemoveAll(cluster.GetGenesisMemberPath(directory, id)))
 		}
 		return nil, errors.Join(err, os.Remove(clusterPath))
 	}
 	return cluster, durablefile.Sync(directory)
 }
 
-func writeReplicaDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, genesisFile []byte, formatStore StoreFormatter) error {
+func writeMemberDirectories(directory string, cluster *Cluster, secrets []*memberSecrets, genesisFile []byte, formatStore StoreFormatter) error {
 	var group errgroup.Group
 	group.SetLimit(initializeConcurrency)
 	for id := range secrets {
 		group.Go(func() error {
-			path := GetReplicaPath(directory, id)
+			path := cluster.GetGenesisMemberPath(directory, id)
 			if err := os.Mkdir(path, replicaDirectoryMode); err != nil {
 				return err
 			}
 			if err := secrets[id].write(path); err != nil {
 				return err
+			}
+			if id >= len(cluster.Replicas) {
+				return completeGenesisParticipant(directory, cluster, id)
 			}
 			_, err := completeDirectory(path, cluster, genesisFile, formatStore)
 			return err

@@ -37,11 +37,11 @@ type Member struct {
 	GatewayKey Hex32 `toml:"gateway_key"`
 }
 
-// Addresses are the four host:port addresses of one replica.
+// Addresses are the four host:port addresses of one replica. A participant has only GatewayAddress.
 type Addresses struct {
-	PeerAddress    string `toml:"peer_address"`
-	ClientAddress  string `toml:"client_address"`
-	AdminAddress   string `toml:"admin_address"`
+	PeerAddress    string `toml:"peer_address,omitempty"`
+	ClientAddress  string `toml:"client_address,omitempty"`
+	AdminAddress   string `toml:"admin_address,omitempty"`
 	GatewayAddress string `toml:"gateway_address"`
 }
 
@@ -82,6 +82,9 @@ func (m Member) validate() error {
 		{"peer_address", m.PeerAddress}, {"client_address", m.ClientAddress},
 		{"admin_address", m.AdminAddress}, {"gateway_address", m.GatewayAddress},
 	} {
+		if m.IsParticipant() && address.field != "gateway_address" {
+			continue
+		}
 		if err := ValidateAddress(address.field, address.value); err != nil {
 			return err
 		}

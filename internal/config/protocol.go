@@ -18,7 +18,9 @@ func (c *Cluster) ToProtocol() *protocol.Committee {
 	}
 	configuration := protocol.NewGenesisConfiguration(replicaKeys, clientKeys)
 	configuration.Version, configuration.Parameters = protocol.Version(c.FormatVersion), c.GetParameters()
-	return protocol.NewCommittee(protocol.Hash(c.Fingerprint), configuration, signing.NewVerifier())
+	committee := protocol.NewCommittee(protocol.Hash(c.Fingerprint), configuration, signing.NewVerifier())
+	committee.GenesisParticipants = c.applicants
+	return committee
 }
 
 // GetClientKeyID returns the index of ClientKey in protocol.Committee.ClientKeys.

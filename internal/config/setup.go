@@ -62,9 +62,9 @@ func getDefaultCheckpointBytes(options ClusterOptions) uint64 {
 	return max(minimum, accountCount*bytesPerAccount)
 }
 
-// AssembleCluster builds a cluster in which members[i] runs replica i. Equal arguments give an equal
-// fingerprint.
-func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error) {
+// AssembleCluster builds a cluster in which members[i] runs replica i, and participants follow them. Equal arguments
+// give an equal fingerprint.
+func AssembleCluster(members []Member, options ClusterOptions, participants ...Member) (*Cluster, error) {
 	cluster := &Cluster{
 		FormatVersion: FormatVersion,
 		Name:          options.Name,
@@ -83,6 +83,9 @@ func AssembleCluster(members []Member, options ClusterOptions) (*Cluster, error)
 	}
 	for id, member := range members {
 		cluster.Replicas = append(cluster.Replicas, Replica{ID: id, Member: member})
+	}
+	for index, member := range participants {
+		cluster.Participants = append(cluster.Participants, Replica{ID: len(members) + index, Member: member})
 	}
 	if err := cluster.validate(); err != nil {
 		return nil, err

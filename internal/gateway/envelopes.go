@@ -14,9 +14,10 @@ const handoverTimeout = 5 * time.Second
 
 // createSealer sets keyring and sealer.
 func (g *Gateway) createSealer(hasRealisticAccounts bool) {
+	participants := envelope.NewParticipantCache(g.reader)
 	g.keyring = envelope.NewKeyring(envelope.Config{
 		ClusterID: g.reader.GetEpochs().Latest().ClusterID, Member: g.member,
-		Keys: &envelope.EpochDirectory{GetEpochs: g.reader.GetEpochs}, FindPrivateKey: g.directory.FindKey,
+		Keys: participants.NewDirectory(), FindPrivateKey: g.directory.FindKey,
 		QueryLedger: func(query []byte) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 			defer cancel()
@@ -25,8 +26,8 @@ func (g *Gateway) createSealer(hasRealisticAccounts bool) {
 	})
 	cluster := g.directory.Cluster
 	config := sealing.Config{
-		Member: g.member, Keyring: g.keyring, Ledger: g.reader,
-		Generator: payment.AccountGenerator{MemberCount: len(cluster.Replicas), IsRealistic: hasRealisticAccounts},
+		Member: g.member, Keyring: g.keyring, InvalidateKeys: participants.InvalidateKeys, Ledger: g.reader,
+		Generator: payment.AccountGenerator{MemberCount: cluster.CountGenesisMembers(), IsRealistic: hasRealisticAccounts},
 	}
 	if !cluster.Genesis.HasFile() {
 		config.GeneratedCount = int(cluster.Genesis.AccountCount)

@@ -51,7 +51,7 @@ type Options struct {
 	AdminAddress string
 	// OnOrdering, if set, periodically receives what the replicas claim while the member's own has no quorum.
 	OnOrdering func(query.Ordering)
-	// StopsForReplacedKey lets Run return ErrKeyReplaced.
+	// StopsForReplacedKey lets Run return ErrKeyReplaced. The Run of a participant always may.
 	StopsForReplacedKey bool
 	// StopsForRemoval lets Run return config.ErrMemberRemoved.
 	StopsForRemoval bool
@@ -87,28 +87,40 @@ type Gateway struct {
 // Listen reads the member's gateway key, token and settings, and binds the gateway's addresses. The
 // caller must then call Run.
 func Listen(directory *config.Directory, options Options) (*Gateway, error) {
-	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadGatewayKey)
-	if err != nil {
-		return nil, err
-	}
 	g := &Gateway{
 		directory: directory, member: protocol.MemberID(directory.Self.ID), health: options.Health, logger: options.Logger,
-		onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval,
+		onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval && !directory.IsParticipant(),
 	}
-	keys := &keySource{directory: directory, withheld: make(chan struct{})}
-	if options.StopsForReplacedKey {
-		g.keyReplaced = keys.withheld
-	}
-	if g.client, err = client.New(directory.Cluster, key, client.WithLogger(options.Logger), client.WithLazyConnections(), client.WithKeySource(keys.findKey)); err != nil {
+	if err := g.openClient(options); err != nil {
 		return nil, err
 	}
-	keys.client.Store(g.client)
 	g.reader = g.client.GetReader()
 	if err := g.createParts(options.AdminAddress); err != nil {
 		g.client.Close()
 		return nil, err
 	}
 	return g, nil
+}
+
+// openClient sets client and keyReplaced. It may replace directory by one that knows later epochs.
+func (g *Gateway) openClient(options Options) (err error) {
+	clientOptions := []client.Option{client.WithLogger(options.Logger), client.WithLazyConnections()}
+	if g.directory.IsParticipant() {
+		g.client, err = client.OpenParticipant(g.directory, config.GatewayKeyFileName, clientOptions...)
+		return err
+	}
+	directory, key, err := g.directory.ReadCurrentKey((*config.Directory).ReadGatewayKey)
+	if err != nil {
+		return err
+	}
+	g.directory = directory
+	keys := &keySource{directory: directory, withheld: make(chan struct{})}
+	if options.StopsForReplacedKey {
+		g.keyReplaced = keys.withheld
+	}
+	g.client, err = client.New(directory.Cluster, key, append(clientOptions, client.WithKeySource(keys.findKey))...)
+	keys.client.Store(g.client)
+	return err
 }
 
 func (g *Gateway) createParts(adminAddress string) (err error) {
@@ -189,9 +201,17 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.returns.Version2Returns.Run(ctx) },
 		func() { g.acceptance.Run(ctx, newWarning("gateway_reservations_overdue", time.Minute)) },
 		func() { g.checkpoints.Run(ctx) },
-		func() { g.statements.FillIndex(ctx, g.newOwnReader()) },
+		func() { g.maintainStatementIndex(ctx) },
 		func() { g.watchOrdering(ctx) },
 		func() { g.sealer.WatchOwners(ctx) },
+	}
+}
+
+func (g *Gateway) maintainStatementIndex(ctx context.Context) {
+	if g.reader.IsParticipant() {
+		g.statements.ExpireIndex(ctx)
+	} else {
+		g.statements.FillIndex(ctx, g.newOwnReader())
 	}
 }
 
@@ -225,7 +245,11 @@ func (g *Gateway) Run(ctx context.Context) error {
 		})
 	}
 	go removeUnsignedIncomingIndex(g.directory, g.logger)
-	go g.closeIdleDays(ctx)
+	if g.reader.IsParticipant() {
+		group.Go(func() error { return g.watchParticipantKey(ctx) })
+	} else {
+		go g.closeIdleDays(ctx)
+	}
 	<-ctx.Done()
 	stopped := make(chan error, 1)
 	go func() { stopped <- group.Wait() }()

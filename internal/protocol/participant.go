@@ -20,6 +20,8 @@ const (
 	FirstParticipantKey KeyID = MaxClientKeys
 	// KeysPerParticipant counts the client key and the gateway key.
 	KeysPerParticipant = 2
+	// GatewayKeySlot is the index of the gateway key in ParticipantKeys.Clients.
+	GatewayKeySlot = 1
 	// MaxParticipantRequestSize bounds the payload of a participant's request, so that a replica can hold one of each.
 	MaxParticipantRequestSize = 15 << 10
 	// MaxKeyGenerations bounds Participant.Generations.

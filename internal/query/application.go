@@ -85,7 +85,7 @@ func (r *Reader) QueryGovernance(ctx context.Context, payload []byte) ([]byte, e
 }
 
 func (r *Reader) fetchStableAnswer(ctx context.Context, request Request) ([]byte, error) {
-	request.First = protocol.Sequence(r.minimumSequence.Load())
+	request.First = max(request.First, protocol.Sequence(r.minimumSequence.Load()))
 	for {
 		encoded, err := r.fetchAgreedAnswer(ctx, request, r.getAgreementCount)
 		if !errors.Is(err, errDisagreement) || wait.Sleep(ctx, retryInterval) != nil {

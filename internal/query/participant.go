@@ -18,8 +18,8 @@ const (
 	MaxParticipantPageBytes = 64 << 10
 	// followInterval is the least time between two reads of a participant that waits for new blocks.
 	followInterval = 150 * time.Millisecond
-	// headSequence stands for the last block that a replica has executed.
-	headSequence protocol.Sequence = math.MaxInt64
+	// HeadSequence stands for the last block that a replica has executed.
+	HeadSequence protocol.Sequence = math.MaxInt64
 )
 
 // LinkedHistory holds the instructions that concern a participant in a range of blocks. See application.Link.
@@ -53,9 +53,9 @@ func (p *ParticipantPage) Code(c *protocol.Codec) {
 }
 
 // ReadParticipants returns up to count participants from index first on, and at least one unless there is none. f+1
-// replicas agree on the page, which may be stale; see RaiseMinimumSequence.
+// replicas agree on the page. It reflects GetConfirmedSequence and RaiseMinimumSequence, and may otherwise be stale.
 func (r *Reader) ReadParticipants(ctx context.Context, first, count int) (*ParticipantPage, error) {
-	answer, err := r.fetchStableAnswer(ctx, Request{Kind: KindParticipants, Index: uint32(first), Listing: uint64(count)})
+	answer, err := r.fetchStableAnswer(ctx, Request{Kind: KindParticipants, First: r.GetConfirmedSequence(), Index: uint32(first), Listing: uint64(count)})
 	if err != nil {
 		return nil, fmt.Errorf("read the participants: %w", err)
 	}
@@ -64,15 +64,25 @@ func (r *Reader) ReadParticipants(ctx context.Context, first, count int) (*Parti
 }
 
 // ListParticipants returns every participant, past and present, in order of admission.
-func (r *Reader) ListParticipants(ctx context.Context) (participants []*protocol.Participant, _ error) {
-	for r.GetEpochs().Latest().Version >= protocol.Version5 {
-		page, err := r.ReadParticipants(ctx, len(participants), protocol.MaxParticipants)
+func (r *Reader) ListParticipants(ctx context.Context) ([]*protocol.Participant, error) {
+	return r.ListParticipantRange(ctx, 0, protocol.MaxParticipants)
+}
+
+// ListParticipantRange returns those of the count participants from index first on that exist.
+func (r *Reader) ListParticipantRange(ctx context.Context, first, count int) (participants []*protocol.Participant, _ error) {
+	for len(participants) < count && r.GetEpochs().Latest().Version >= protocol.Version5 {
+		page, err := r.ReadParticipants(ctx, first+len(participants), count-len(participants))
 		if err != nil || len(page.Entries) == 0 {
 			return participants, err
 		}
 		participants = append(participants, page.Entries...)
 	}
-	return nil, nil
+	return participants, nil
+}
+
+// GetConfirmedSequence returns the last block whose results f+1 replicas have confirmed to the reader.
+func (r *Reader) GetConfirmedSequence() protocol.Sequence {
+	return protocol.Sequence(r.confirmedSequence.Load())
 }
 
 // IsParticipant reports whether the reader's member has no replica. It then cannot read blocks, and ReadEntries
@@ -88,14 +98,14 @@ type linkCache struct {
 	followTime time.Time
 }
 
-// findPageEnd returns the lowest known block from first on that concerns the participant, or else headSequence.
+// findPageEnd returns the lowest known block from first on that concerns the participant, or else HeadSequence.
 func (l *linkCache) findPageEnd(first protocol.Sequence) protocol.Sequence {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if index, _ := slices.BinarySearch(l.pageEnds, first); index < len(l.pageEnds) {
 		return l.pageEnds[index]
 	}
-	return headSequence
+	return HeadSequence
 }
 
 func (l *linkCache) addPageEnd(sequence protocol.Sequence) {
@@ -127,7 +137,7 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 		if first < last {
 			pageEnd = r.links.findPageEnd(first)
 		}
-		isFollowing := pageEnd == headSequence && last >= headSequence
+		isFollowing := pageEnd == HeadSequence && last >= HeadSequence
 		if isFollowing {
 			if err := r.links.waitToFollow(ctx); err != nil {
 				return nil, 0, err
@@ -158,7 +168,7 @@ func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Se
 			return nil, err
 		case page.Last < first && acceptsNoBlock:
 			return &LinkedHistory{}, nil
-		case page.Last < first || last != headSequence && page.Last != last:
+		case page.Last < first || last != HeadSequence && page.Last != last:
 			return nil, fmt.Errorf("the page of blocks %d to %d ends at block %d", first, last, page.Last)
 		}
 		digest, err := r.fetchAgreedHash(ctx, Request{Kind: KindLinkedHistoryDigest, First: first, Last: page.Last})

@@ -25,6 +25,8 @@ type Reader struct {
 	epochs    atomic.Pointer[protocol.Epochs]
 	// minimumSequence is the highest argument of RaiseMinimumSequence.
 	minimumSequence atomic.Uint64
+	// confirmedSequence is the highest block of an agreed hash.
+	confirmedSequence atomic.Uint64
 	// links is nil unless the member is a participant.
 	links *linkCache
 }
@@ -57,8 +59,12 @@ func (r *Reader) AdoptEpochs(epochs *protocol.Epochs) {
 // block sequence. f+1 correct replicas can be stale beside a working quorum, so only the block of an ordered request
 // makes a later query reflect everything that was saved before that request.
 func (r *Reader) RaiseMinimumSequence(sequence protocol.Sequence) {
+	raiseSequence(&r.minimumSequence, sequence)
+}
+
+func raiseSequence(highest *atomic.Uint64, sequence protocol.Sequence) {
 	for {
-		if known := r.minimumSequence.Load(); known >= uint64(sequence) || r.minimumSequence.CompareAndSwap(known, uint64(sequence)) {
+		if known := highest.Load(); known >= uint64(sequence) || highest.CompareAndSwap(known, uint64(sequence)) {
 			return
 		}
 	}
@@ -153,6 +159,9 @@ func (r *Reader) fetchAgreedAnswer(ctx context.Context, query Request, getCount 
 
 func (r *Reader) fetchAgreedHash(ctx context.Context, query Request) (hash protocol.Hash, err error) {
 	answer, err := r.fetchAgreedAnswer(ctx, query, r.getAgreementCount)
+	if err == nil && query.Kind != KindKeyHistoryDigest {
+		raiseSequence(&r.confirmedSequence, query.Last)
+	}
 	copy(hash[:], answer)
 	return hash, err
 }

@@ -27,6 +27,7 @@ func WaitForAdmission(ctx context.Context, path, peerAddress string, logger *slo
 		addresses, err := config.LoadListenAddresses(path)
 		return addresses.Admin, err
 	})
+	directory, err = config.RequireReplicaDirectory(directory, err)
 	if err == nil && peerAddress == "" && !hasListenAddresses(ctx, directory) {
 		directory, err = fetchAnnouncedAddresses(ctx, directory)
 	}

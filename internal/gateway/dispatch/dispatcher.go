@@ -49,6 +49,7 @@ type dispatcher struct {
 // paying session and the calendar. Run returns the reason why the term cannot continue.
 func (t *Term) Run(session *client.Session, changes <-chan struct{}) error {
 	t.session.Store(session)
+	t.queue.maxRequestSize = session.GetMaxRequestSize()
 	sent := make(chan *sentRequest, maxRequestsInFlight)
 	completed := make(chan *sentRequest, maxRequestsInFlight)
 	stages, ctx := errgroup.WithContext(t.lifetime)

@@ -60,6 +60,8 @@ type queue struct {
 	// filled is available for a full request.
 	filled  chan struct{}
 	returns *returnTable
+	// maxRequestSize is that of the session. Only the goroutine of takeRequest uses it.
+	maxRequestSize int
 
 	mutex sync.Mutex
 	// groups holds each *group that is unchecked or has operations to send.
@@ -74,10 +76,11 @@ type queue struct {
 
 func newQueue() *queue {
 	return &queue{
-		available:    make(chan struct{}, 1),
-		filled:       make(chan struct{}, 1),
-		returns:      newReturnTable(),
-		reservations: newReservationTable(),
+		available:      make(chan struct{}, 1),
+		filled:         make(chan struct{}, 1),
+		returns:        newReturnTable(),
+		reservations:   newReservationTable(),
+		maxRequestSize: protocol.MaxRequestSize,
 	}
 }
 
@@ -290,7 +293,7 @@ func (q *queue) measureRequest() (count int, isFull bool) {
 	for current := range q.listSendableGroups {
 		for _, next := range current.operations {
 			size += binary.MaxVarintLen16 + next.getMaxSize()
-			if size > protocol.MaxRequestSize {
+			if size > q.maxRequestSize {
 				return count, true
 			}
 			count++

@@ -75,7 +75,7 @@ func (s *Server) checkStart(ctx context.Context, start api.Position, head protoc
 		return newCursorError("the stream would start at sequence %d, but this cluster has only reached sequence %d", start.Sequence, head)
 	}
 	// The check of the index would reveal how many instructions other members executed.
-	if start.Index == 0 || !canReadAll(ctx) {
+	if start.Index == 0 || !canReadAll(ctx) || s.Reader.IsParticipant() {
 		return nil
 	}
 	entries, _, err := s.Reader.ReadEntries(ctx, start.Sequence, start.Sequence)

@@ -24,7 +24,10 @@ func (s *Server) getMembers(ctx context.Context, writer http.ResponseWriter, _ *
 	if err != nil {
 		return err
 	}
-	members := s.listMembers()
+	members, err := s.listMembers(ctx)
+	if err != nil {
+		return err
+	}
 	for index := range members {
 		setBankCodes(&members[index], bankCodes[members[index].ID])
 	}
@@ -62,11 +65,16 @@ func setBankCodes(member *api.Member, codes []payment.BankCodeOwner) {
 }
 
 // listMembers returns the members without their bank codes, as of the reader's latest query.
-func (s *Server) listMembers() (members []api.Member) {
+func (s *Server) listMembers(ctx context.Context) (members []api.Member, _ error) {
+	participants, err := s.Reader.ListParticipants(ctx)
 	epochs := s.Reader.GetEpochs()
 	for _, described := range s.Directory.Cluster.WithEpochs(epochs).ListMembers() {
 		id := protocol.MemberID(described.ID)
 		members = append(members, api.Member{ID: id, Name: described.Name, Active: epochs.Latest().IsActive(id)})
 	}
-	return members
+	for index, participant := range participants {
+		id := epochs.Latest().GetFirstParticipant() + protocol.MemberID(index)
+		members = append(members, api.Member{ID: id, Name: participant.Name, Active: participant.Status != protocol.ParticipantRemoved})
+	}
+	return members, err
 }

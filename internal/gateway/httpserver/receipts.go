@@ -78,9 +78,9 @@ func (s *Server) readPaymentAt(ctx context.Context, position api.Position) (*que
 		ctx, cancel := context.WithTimeout(ctx, receiptBlockTimeout)
 		defer cancel()
 		entries, _, err := s.Reader.ReadEntries(ctx, position.Sequence, position.Sequence)
-		if uint64(position.Index) < uint64(len(entries)) {
+		if found := query.FindEntry(entries, position.Index); found != nil {
 			// A copy lets the block be freed.
-			entry = new(entries[position.Index])
+			entry = new(*found)
 			entry.Instruction, entry.Result = bytes.Clone(entry.Instruction), bytes.Clone(entry.Result)
 		}
 		return err

@@ -106,7 +106,7 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		}
 		selected.readEntries = waiting.ReadEntries
 		selected.existingSequence = head
-	} else if isIncoming || !canReadAll(ctx) {
+	} else if isIncoming || !canReadAll(ctx) || s.Reader.IsParticipant() {
 		selected.readEntries = s.Statements.NewPaymentReader(isIncoming).ReadEntries
 	}
 	return serve(selected)

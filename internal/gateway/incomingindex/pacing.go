@@ -23,7 +23,7 @@ func (x *Index) limitToStatementIndex(first, last protocol.Sequence) protocol.Se
 	isDemanded := x.target > x.cursor
 	x.mutex.Unlock()
 	missing, isMissing := x.StatementIndex.FindUnfilledBlock(first, last)
-	if isDemanded || !isMissing {
+	if isDemanded || !isMissing || x.Reader.IsParticipant() {
 		return last
 	}
 	if x.backlog.waitStartTime.IsZero() {

@@ -1,6 +1,7 @@
 package incomingindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type Predecessors struct {
 // NewPredecessors returns an empty set. config is that of the member's own index.
 func NewPredecessors(config Config) *Predecessors {
 	return &Predecessors{
-		config: config, added: make(chan *Index, protocol.MaxReplicas),
+		config: config, added: make(chan *Index, protocol.MaxMembers),
 		indexes: map[protocol.MemberID]*Index{}, failures: map[protocol.MemberID]error{},
 	}
 }
@@ -62,7 +63,9 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	}
 	config := Config{
 		Directory: fmt.Sprint(p.config.Directory, "-", member), Identity: p.config.Identity, Reader: p.config.Reader, GetKey: p.config.GetKey, Opener: p.config.Opener,
-		StatementIndex: statement.NewEmptyIndex(member), MaxOpenFiles: 1, retirement: findRetirement(p.config.Reader.GetEpochs(), member),
+		StatementIndex: statement.NewEmptyIndex(member), MaxOpenFiles: 1,
+		// The ledger names the last block of a participant, which no epoch retires.
+		retirement: cmp.Or(protocol.Sequence(result.LastSequence), findRetirement(p.config.Reader.GetEpochs(), member)),
 	}
 	if config.Identity.Member = member; config.retirement == 0 {
 		return fmt.Errorf("the gateway has not yet learned the epoch in which member %d left", member)

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
@@ -270,9 +271,9 @@ func (e *execution) readBlockOriginals(
 	}
 	for _, index := range indexes {
 		summary := positionSummary{day: day, creditorMember: payment.NoMember}
-		if offset := uint64(positions[index].Index); offset < uint64(len(entries)) {
-			api.ResolveDecision(&entries[offset])
-			if settled := incomingindex.DecodeSettled(&entries[offset], day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
+		if entry := query.FindEntry(entries, positions[index].Index); entry != nil {
+			api.ResolveDecision(entry)
+			if settled := incomingindex.DecodeSettled(entry, day); settled != nil && settled.Transfer.Purpose == payment.PurposePayment {
 				if err := settled.OpenEnvelope(e.Incoming.Opener); err != nil {
 					return err
 				}

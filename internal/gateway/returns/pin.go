@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -26,7 +27,10 @@ func (e *execution) requirePin(ctx context.Context, attempt *dispatch.Attempt) e
 	}
 	var predecessors big.Int
 	for _, index := range view.predecessors {
-		predecessors.SetBit(&predecessors, int(index.Identity.Member), 1)
+		// No gateway of v0.4.0 runs in a cluster that has had a participant.
+		if index.Identity.Member < protocol.MaxReplicas {
+			predecessors.SetBit(&predecessors, int(index.Identity.Member), 1)
+		}
 	}
 	stale.Pin.Predecessors = string(predecessors.Bytes())
 	return stale

@@ -83,6 +83,9 @@ func (s *Sealer) queryOwners(ctx context.Context, accounts []string) ([]int32, e
 func (s *Sealer) InvalidateOwners(sequence protocol.Sequence) {
 	s.config.Ledger.RaiseMinimumSequence(sequence)
 	s.owners.Store(newOwnerSlot())
+	if s.config.InvalidateKeys != nil {
+		s.config.InvalidateKeys()
+	}
 }
 
 // WatchOwners keeps the owners of bank codes current until ctx ends. The ledger would refuse an envelope for a previous

@@ -25,7 +25,9 @@ type Ledger interface {
 type Config struct {
 	Member  protocol.MemberID
 	Keyring *envelope.Keyring
-	Ledger  Ledger
+	// InvalidateKeys, if set, makes Keyring read the keys of participants again.
+	InvalidateKeys func()
+	Ledger         Ledger
 	// Generator has created the first GeneratedCount accounts.
 	Generator      payment.AccountGenerator
 	GeneratedCount int

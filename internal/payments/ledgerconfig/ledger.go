@@ -16,7 +16,7 @@ func NewLedger(directory *config.Directory) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	genesis := directory.Cluster.Genesis
-	ledgerConfig := ledger.Config{MemberCount: len(directory.Cluster.Replicas), AccountCount: int(genesis.AccountCount), Rules: rules}
+	ledgerConfig := ledger.Config{MemberCount: directory.Cluster.CountGenesisMembers(), AccountCount: int(genesis.AccountCount), Rules: rules}
 	if genesis.HasFile() {
 		ledgerConfig.OpenGenesis = directory.OpenGenesisFile
 	}

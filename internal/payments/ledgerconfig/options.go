@@ -101,7 +101,7 @@ func GetRules(cluster *config.Cluster) (ledger.Rules, error) {
 	if _, err := paymentconfig.GetCurrency(cluster); err != nil {
 		return ledger.Rules{}, err
 	}
-	return readRules(cluster.Application, len(cluster.Replicas), !cluster.Genesis.HasFile())
+	return readRules(cluster.Application, cluster.CountGenesisMembers(), !cluster.Genesis.HasFile())
 }
 
 func readRules(table map[string]string, memberCount int, isTrialByDefault bool) (rules ledger.Rules, err error) {

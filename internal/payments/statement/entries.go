@@ -55,22 +55,43 @@ func (r *PaymentReader) ReadEntries(ctx context.Context, first, last protocol.Se
 	if err != nil || isIndexed {
 		return selected.entries, selected.next, err
 	}
-	blocks, err := r.Reader.ReadBlocks(ctx, first, selected.next-1)
+	extracts, err := r.readExtracts(ctx, first, selected.next-1)
 	if err != nil {
 		return nil, 0, err
 	}
-	extracts, err := extractBlocks(r.Index.member, blocks)
-	if err == nil {
+	if r.Reader.IsParticipant() {
+		// Its scans fill the index in order. Each read ahead of them would begin a segment.
+		selected, err = r.selectEntries(extracts)
+	} else {
 		selected, err = r.storeAndSelect(ctx, extracts)
 	}
 	return selected.entries, selected.next, err
 }
 
+// readExtracts reads history from block first on, and not beyond last.
+func (s *Source) readExtracts(ctx context.Context, first, last protocol.Sequence) ([]extract, error) {
+	if s.Reader.IsParticipant() {
+		return s.readOwnExtract(ctx, first, last)
+	}
+	blocks, err := s.Reader.ReadBlocks(ctx, first, last)
+	if err != nil {
+		return nil, err
+	}
+	return extractBlocks(s.Index.member, blocks)
+}
+
+// scanExtracts calls consume with the extracts of the blocks first through last, in order.
+func (s *Source) scanExtracts(ctx context.Context, first, last protocol.Sequence, consume func([]extract) error) error {
+	if s.Reader.IsParticipant() {
+		return s.scanOwnExtracts(ctx, first, last, consume)
+	}
+	return query.Scan[[]extract]{Reader: s.Reader, Timeout: s.Timeout, ConvertPage: func(blocks []protocol.ExecutedBlock) ([]extract, error) {
+		return extractBlocks(s.Index.member, blocks)
+	}}.Run(ctx, first, last, consume)
+}
+
 // scanPages calls consume with the pages of the blocks first through last, in order. It reads history concurrently.
 func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequence, consume func(page) error) error {
-	history := query.Scan[[]extract]{Reader: r.Reader, Timeout: r.Timeout, ConvertPage: func(blocks []protocol.ExecutedBlock) ([]extract, error) {
-		return extractBlocks(r.Index.member, blocks)
-	}}
 	for first <= last {
 		pageContext, cancel := context.WithTimeout(ctx, r.Timeout)
 		selected, isIndexed, err := r.readIndex(pageContext, first, last)
@@ -79,7 +100,7 @@ func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequ
 		case isIndexed:
 			err = consume(selected)
 		case err == nil:
-			err = history.Run(ctx, first, selected.next-1, func(extracts []extract) error {
+			err = r.scanExtracts(ctx, first, selected.next-1, func(extracts []extract) error {
 				selected, err := r.storeAndSelect(ctx, extracts)
 				if err != nil {
 					return err
@@ -96,8 +117,12 @@ func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequ
 }
 
 // storeAndSelect adds extracts, which are from verified history, to the index, and returns their selected entries.
-func (r *PaymentReader) storeAndSelect(ctx context.Context, extracts []extract) (selected page, err error) {
+func (r *PaymentReader) storeAndSelect(ctx context.Context, extracts []extract) (page, error) {
 	r.Index.accessFiles(ctx, func() { r.Index.storeExtracts(extracts) }) // Neither goroutine modifies extracts.
+	return r.selectEntries(extracts)
+}
+
+func (r *PaymentReader) selectEntries(extracts []extract) (selected page, err error) {
 	for _, current := range r.partitions {
 		var entries []query.Entry
 		for index := 0; index < len(extracts) && err == nil; index++ {
@@ -105,7 +130,7 @@ func (r *PaymentReader) storeAndSelect(ctx context.Context, extracts []extract) 
 		}
 		selected.entries = mergeEntries(selected.entries, entries)
 	}
-	selected.next = extracts[len(extracts)-1].sequence + 1
+	selected.next = extracts[len(extracts)-1].last + 1
 	return selected, err
 }
 

@@ -7,9 +7,10 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// extract holds the payments of one block that one member sent or received.
+// extract holds the payments that one member sent or received in the blocks first to last. Only that of a participant
+// has more than one block, and it is stored alone.
 type extract struct {
-	sequence                protocol.Sequence
+	first, last             protocol.Sequence
 	chainBefore, chainAfter protocol.Hash
 	// entries holds the encoded entries of each partition. They do not keep the block in memory.
 	entries [partitionCount][]byte
@@ -41,7 +42,7 @@ func (x *extractor) readBlocks(blocks []protocol.ExecutedBlock) ([]extract, erro
 		if err := x.appendEntries(block); err != nil {
 			return extracts[:index], err
 		}
-		extracts[index] = extract{sequence: block.Block.Sequence, chainBefore: block.Results.PreviousChain, chainAfter: block.Results.Chain(block.Block.Hash)}
+		extracts[index] = extract{first: block.Block.Sequence, last: block.Block.Sequence, chainBefore: block.Results.PreviousChain, chainAfter: block.Results.Chain(block.Block.Hash)}
 		for number, buffer := range x.buffers {
 			extracts[index].entries[number] = buffer[len(before[number]):]
 		}
@@ -61,32 +62,38 @@ func resetBuffer(buffer []byte) []byte {
 // appendEntries appends the member's entries of block to x.buffers.
 func (x *extractor) appendEntries(block *protocol.ExecutedBlock) error {
 	requests, err := protocol.DecodeResults(&block.FullBlock, block.Results)
-	entry := &x.entry
-	*entry = query.Entry{Sequence: block.Block.Sequence, Time: block.Block.Time}
+	x.entry = query.Entry{Sequence: block.Block.Sequence, Time: block.Block.Time}
 	for index := range requests {
-		entry.Member = requests[index].Member
-		// Only a block of protocol version 1, whose results PeekCreditorMember cannot read, has no time.
-		isForeign := entry.Member != x.member && entry.Time != 0
+		x.entry.Member = requests[index].Member
 		for executed := range requests[index].ListInstructions() {
-			if payment.PeekIsDecision(executed.Data) || payment.PeekIsReserved(executed.Result) {
-				x.appendReservationEntry(executed.Index, executed.Data, executed.Result)
-				continue
-			}
-			creditor, isSettled := payment.PeekCreditorMember(executed.Result)
-			isCredited := isSettled && creditor == int(x.member)
-			if isForeign && !isCredited {
-				continue
-			}
-			entry.Index, entry.Instruction, entry.Result = executed.Index, executed.Data, executed.Result
-			// The ledger has decoded a settled payment, so it is valid and final.
-			if isSettled && entry.Time != 0 && payment.PeekIsPayment(executed.Data) {
-				x.appendEntry(entry, isCredited)
-			} else if err := x.decodeAndAppendEntry(); err != nil {
+			if err := x.appendInstruction(executed.Index, executed.Data, executed.Result); err != nil {
 				return err
 			}
 		}
 	}
 	return err
+}
+
+// appendInstruction appends an instruction of the block and the member of x.entry, if it concerns x.member.
+func (x *extractor) appendInstruction(index uint32, instruction, result []byte) error {
+	if payment.PeekIsDecision(instruction) || payment.PeekIsReserved(result) {
+		x.appendReservationEntry(index, instruction, result)
+		return nil
+	}
+	entry := &x.entry
+	creditor, isSettled := payment.PeekCreditorMember(result)
+	isCredited := isSettled && creditor == int(x.member)
+	// Only a block of protocol version 1, whose results PeekCreditorMember cannot read, has no time.
+	if isForeign := entry.Member != x.member && entry.Time != 0; isForeign && !isCredited {
+		return nil
+	}
+	entry.Index, entry.Instruction, entry.Result = index, instruction, result
+	// The ledger has decoded a settled payment, so it is valid and final.
+	if isSettled && entry.Time != 0 && payment.PeekIsPayment(instruction) {
+		x.appendEntry(entry, isCredited)
+		return nil
+	}
+	return x.decodeAndAppendEntry()
 }
 
 // decodeAndAppendEntry appends x.entry if it is the final outcome of a payment of the member.

@@ -66,7 +66,7 @@ func (f *indexFiller) searchGaps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	windowStart, err := f.findWindowStart(ctx)
+	windowStart, err := findWindowStart(ctx, f.ownReplica.Reader)
 	if err != nil {
 		return err
 	}
@@ -102,12 +102,12 @@ func (f *indexFiller) addGap(gap blockRange) {
 }
 
 // findWindowStart returns the first block of the duplicate window.
-func (f *indexFiller) findWindowStart(ctx context.Context) (protocol.Sequence, error) {
-	calendar, err := dayreport.FindDay(ctx, f.ownReplica.Reader, 0)
+func findWindowStart(ctx context.Context, reader *query.Reader) (protocol.Sequence, error) {
+	calendar, err := dayreport.FindDay(ctx, reader, 0)
 	if err != nil {
 		return 0, err
 	}
-	day, err := dayreport.QueryDay(ctx, f.ownReplica.Reader, calendar.Cutoff, 0)
+	day, err := dayreport.QueryDay(ctx, reader, calendar.Cutoff, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -98,7 +98,7 @@ func (x Index) storeExtracts(extracts []extract) {
 
 // storePrefix makes one segment cover a prefix of extracts, and returns its length, which is 0 after a repair.
 func (p partition) storePrefix(extracts []extract) (count int, err error) {
-	first := extracts[0].sequence
+	first := extracts[0].first
 	tail := &p.writer.tails[p.number]
 	target, err := p.locateSegment(first)
 	if err == nil && target.first != 0 {
@@ -111,7 +111,8 @@ func (p partition) storePrefix(extracts []extract) (count int, err error) {
 	if target.getLastBlock() >= first {
 		return countThrough(target.getLastBlock()), nil
 	}
-	if len(target.frames) == 0 || target.getLastFrame().chainAfter != extracts[0].chainBefore || !target.hasRoom(p.writer.segmentSizes[p.number]) {
+	isContinued := len(target.frames) > 0 && target.getLastBlock()+1 == first && target.getLastFrame().chainAfter == extracts[0].chainBefore
+	if !isContinued || !target.hasRoom(p.writer.segmentSizes[p.number]) {
 		if err := p.prepareSegment(); err != nil {
 			return 0, err
 		}

@@ -184,7 +184,7 @@ func (s *segment) appendExtracts(extracts []extract, maxSize int64, tail *segmen
 			isHasherPrepared = false
 		}
 		current := &s.frames[len(s.frames)-1]
-		current.last = extracts[count].sequence
+		current.last = extracts[count].last
 		current.chainAfter = extracts[count].chainAfter
 		if len(added) == 0 {
 			continue

@@ -53,6 +53,7 @@ type Handler struct {
 	listings             listingTable
 	// sortedBlocks is nil without HandlerConfig.AppendLinks.
 	sortedBlocks *sortedBlockCache
+	progress     progressCache
 }
 
 // NewHandler returns the handler of one replica.
@@ -103,7 +104,10 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 	if request.Epoch > epochs.Latest().Epoch {
 		return nil, errCatchingUp
 	}
-	if h.config.HasDiverged != nil && h.config.HasDiverged() {
+	if key.IsParticipant() {
+		scan.progress = h.progress.getProgress(&h.config, getRequiredSequence(request))
+	}
+	if h.hasDiverged(scan) {
 		return nil, errors.New("the replica's execution has diverged")
 	}
 	answerQuery := h.answerQuery
@@ -144,7 +148,7 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		}
 		return h.listings.readPage(h.config.ListState, request.Listing, request.Index)
 	case query.KindGovernance:
-		if !h.hasExecuted(committee, request.First) {
+		if !h.hasExecuted(scan, committee, request.First) {
 			return nil, errCatchingUp
 		}
 		answer, err := h.config.QueryGovernance(committee.ClientKeys[key].Member, request.Payload)
@@ -171,13 +175,13 @@ func (h *Handler) readLastExecuted() (*query.StateAnswer, error) {
 }
 
 // hasExecuted reports whether the state includes block first, and the block that put the keys of committee in force.
-func (h *Handler) hasExecuted(committee *protocol.Committee, first protocol.Sequence) bool {
-	sequence, hasCaughtUp := h.config.GetLastExecuted()
+func (h *Handler) hasExecuted(scan *scanner, committee *protocol.Committee, first protocol.Sequence) bool {
+	sequence, hasCaughtUp := h.getLastExecuted(scan)
 	return hasCaughtUp && sequence >= max(first, committee.Base.Sequence)
 }
 
 func (h *Handler) readState(scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) (*query.StateAnswer, error) {
-	if !h.hasExecuted(committee, request.First) {
+	if !h.hasExecuted(scan, committee, request.First) {
 		return nil, errCatchingUp
 	}
 	answer := h.config.QueryApplication(key, request.Payload)

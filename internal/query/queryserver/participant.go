@@ -3,7 +3,6 @@ package queryserver
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -44,7 +43,7 @@ func (h *Handler) answerParticipant(ctx context.Context, scan *scanner, committe
 		if !part.hasInstruction(request.Index) {
 			return nil, fmt.Errorf("block %d has no instruction of participant %d at index %d", request.Last, member, request.Index)
 		}
-	case query.KindChain, query.KindLastExecuted, query.KindApplication, query.KindApplicationData, query.KindEpochs, query.KindQuorum, query.KindParticipants:
+	case query.KindChain, query.KindApplication, query.KindApplicationData, query.KindEpochs, query.KindQuorum, query.KindParticipants:
 	default:
 		return nil, fmt.Errorf("member %d is a participant, which reads only its own payments; query kind %d needs a replica", member, request.Kind)
 	}
@@ -54,7 +53,7 @@ func (h *Handler) answerParticipant(ctx context.Context, scan *scanner, committe
 // readLinkedHistory follows the links between the blocks of member, so it reads no other. It fails if the source lacks
 // one of them, because correct replicas must give equal pages.
 func (h *Handler) readLinkedHistory(ctx context.Context, scan *scanner, member protocol.MemberID, request *query.Request) (*query.LinkedHistory, error) {
-	logged, hasCaughtUp := h.config.GetLastExecuted()
+	logged, hasCaughtUp := h.getLastExecuted(scan)
 	newest, executed, err := h.config.GetLastLinkedSequence(member)
 	if err != nil {
 		return nil, err
@@ -117,13 +116,13 @@ func (s *scanner) findLinkedBlock(ctx context.Context, member protocol.MemberID,
 }
 
 func (h *Handler) readParticipants(scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) (*query.ParticipantPage, error) {
-	if h.config.GetParticipants == nil {
-		return nil, errors.New("the replica lists no participants")
-	}
-	if !h.hasExecuted(committee, request.First) {
+	if !h.hasExecuted(scan, committee, request.First) {
 		return nil, errCatchingUp
 	}
-	entries := h.config.GetParticipants().ListEntries()
+	var entries []*protocol.Participant
+	if h.config.GetParticipants != nil {
+		entries = h.config.GetParticipants().ListEntries()
+	}
 	entries = entries[min(uint64(request.Index), uint64(len(entries))):]
 	page := &query.ParticipantPage{CallerKey: key}
 	for _, entry := range entries[:min(request.Listing, uint64(len(entries)))] {

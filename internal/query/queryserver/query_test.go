@@ -385,8 +385,10 @@ func FuzzDecodeAnswer(f *testing.F) {
 	f.Add(page)
 	f.Add(protocol.Encode(&query.KeyHistory{Entries: []query.Entry{{Sequence: 1, Instruction: []byte("a")}}}))
 	f.Add(protocol.Encode(&query.StatePage{Records: [][]byte{{1}, {}}}))
+	f.Add(protocol.Encode(&query.LinkedHistory{Last: 2, Entries: []query.Entry{{Sequence: 1}}}))
+	f.Add(protocol.Encode(&query.ParticipantPage{Entries: []*protocol.Participant{{Name: "a", Generations: make([]protocol.ParticipantKeys, 2)}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, answer := range []protocol.Codable{&query.BlockPage{}, &query.KeyHistory{}, &query.StatePage{}, &query.StateAnswer{}} {
+		for _, answer := range []protocol.Codable{&query.BlockPage{}, &query.KeyHistory{}, &query.StatePage{}, &query.StateAnswer{}, &query.LinkedHistory{}, &query.ParticipantPage{}} {
 			if protocol.Decode(data, answer) == nil && !slices.Equal(protocol.Encode(answer), data) {
 				t.Errorf("%T does not encode back to %x", answer, data)
 			}

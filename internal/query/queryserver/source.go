@@ -29,6 +29,8 @@ type scanner struct {
 	bytesRead int
 	// sortedBlocks is nil if the application takes no participants.
 	sortedBlocks *sortedBlockCache
+	// progress is set for the query of a participant.
+	progress *progress
 }
 
 func (s *scanner) readBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {

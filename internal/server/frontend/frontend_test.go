@@ -29,6 +29,8 @@ type rawClient struct {
 	committee *protocol.Committee
 	key       protocol.KeyID
 	signer    signing.Signer
+	// publicKey is nil unless key is that of a participant.
+	publicKey *signing.PublicKey
 }
 
 func startCluster(t *testing.T, hooks frontendtest.Hooks) (*frontendtest.Cluster, *frontend.Frontend) {
@@ -79,7 +81,7 @@ func (c *rawClient) sendMessage(message clientapi.Message) {
 }
 
 func (c *rawClient) newSubmit(attempt uint32, number uint64, size int) *clientapi.Submit {
-	request := &protocol.Request{Key: c.key, Session: 1, Number: number, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, size))}
+	request := &protocol.Request{Key: c.key, PublicKey: c.publicKey, Session: 1, Number: number, InstructionCount: 1, Payload: protocol.AppendItem(nil, make([]byte, size))}
 	request.Sign(c.committee, c.signer)
 	return &clientapi.Submit{SubmitHeader: clientapi.SubmitHeader{Attempt: attempt, FirstNumber: number}, Requests: []*protocol.Request{request}}
 }

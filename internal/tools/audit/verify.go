@@ -32,6 +32,8 @@ type Replica struct {
 	OnProgress func(sequence, last protocol.Sequence)
 	// OnEpochs, if it is not nil, gets the known epochs before OnExecuted gets a block of the latest.
 	OnEpochs func(*protocol.Epochs)
+	// OnParticipants, if it is not nil, gets the participants before OnExecuted gets a block.
+	OnParticipants func(*protocol.Participants)
 	// OnExecuted, if it is not nil, is called after an audit has executed a block. For a block up to the snapshot from
 	// which execution starts, it gets the stored results, and the application has that snapshot's state. An error ends the audit.
 	OnExecuted func(*protocol.FullBlock, protocol.BlockResults) error
@@ -50,9 +52,13 @@ func (r *Replica) reportProgress(visited *entry, last protocol.Sequence) {
 	}
 }
 
-func (r *Replica) reportResults(block *protocol.FullBlock, results protocol.BlockResults) error {
+func (v *verification) reportResults(block *protocol.FullBlock, results protocol.BlockResults) error {
+	r := v.replica
 	if r.OnExecuted == nil {
 		return nil
+	}
+	if r.OnParticipants != nil {
+		r.OnParticipants(v.machine.Executor().GetParticipants())
 	}
 	return r.OnExecuted(block, results)
 }
@@ -288,7 +294,7 @@ func (v *verification) verifySnapshotsAt(at *entry) error {
 func (v *verification) executeEntry(next *entry) error {
 	if sequence, applied := next.block.Block.Sequence, v.machine.Block(); applied == nil || sequence <= applied.Sequence {
 		if applied != nil && next.resultsErr == nil {
-			return v.replica.reportResults(next.block, next.results) // The result chain links them to the snapshot.
+			return v.reportResults(next.block, next.results) // The result chain links them to the snapshot.
 		}
 		v.report.LastSkipped = sequence
 		return nil
@@ -301,7 +307,7 @@ func (v *verification) executeEntry(next *entry) error {
 		return fmt.Errorf("executing block %d gives other results than the stored ones", next.block.Block.Sequence)
 	}
 	v.report.ExecutedBlockCount++
-	return v.replica.reportResults(next.block, results)
+	return v.reportResults(next.block, results)
 }
 
 // verifySnapshot compares a snapshot with the executed state or, if execution starts from it, with the stored results.

@@ -18,7 +18,7 @@ type accounts struct {
 }
 
 func loadAccounts(cluster *config.Cluster, replicaDirectory string, isRealistic bool) (*accounts, error) {
-	memberCount := len(cluster.Replicas)
+	memberCount := cluster.CountGenesisMembers()
 	a := &accounts{counts: make([]int, memberCount), generator: payment.AccountGenerator{MemberCount: memberCount, IsRealistic: isRealistic}}
 	if !cluster.Genesis.HasFile() {
 		for member := range a.counts {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/network/listener"
@@ -24,6 +26,8 @@ const (
 	sharedConnections     = 12_000
 	minGatewayConnections = 64
 	maxGatewayConnections = 2048
+	// maxConcurrentOpens bounds the gateways whose start is awaited at once.
+	maxConcurrentOpens = 64
 )
 
 type gatewayCall struct {
@@ -61,8 +65,8 @@ type gatewaySender struct {
 }
 
 // openGatewaySender waits until the gateway is ready, so that its start-up is not measured.
-func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error) {
-	directory, err := config.LoadDirectory(path)
+func openGatewaySender(ctx context.Context, path string, cluster *config.Cluster) (*gatewaySender, error) {
+	directory, err := config.LoadDirectoryForCluster(path, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -87,25 +91,43 @@ func openGatewaySender(ctx context.Context, path string) (*gatewaySender, error)
 	return s, nil
 }
 
+// openMemberSender sets sender even if it then fails, so that the caller can close it.
+func (g *Generator) openMemberSender(ctx context.Context, member int, sender **gatewaySender) (err error) {
+	if *sender, err = openGatewaySender(ctx, g.getMemberDirectory(member), g.cluster); err != nil {
+		return err
+	}
+	(*sender).shedsLoad, (*sender).isInstant = g.options.ShedsLoad, g.options.IsInstant
+	if !g.options.UsesPaymentStreams {
+		return nil
+	}
+	if err := (*sender).startPaymentStream(); err != nil {
+		return fmt.Errorf("payment stream of member %d: %w", member, err)
+	}
+	return nil
+}
+
 func (g *Generator) openGatewayStreams(ctx context.Context) error {
 	listener.GrowDescriptorTable(sharedConnections)
-	senders := make(map[int]*gatewaySender)
+	senders := make([]*gatewaySender, g.cluster.CountGenesisMembers())
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentOpens)
+	isStarted := make([]bool, len(senders))
 	for _, s := range g.streams {
-		if senders[s.member] == nil {
-			opened, err := openGatewaySender(ctx, g.getMemberDirectory(s.member))
-			if err != nil {
-				return err
-			}
-			opened.shedsLoad = g.options.ShedsLoad
-			senders[s.member] = opened
-			opened.isInstant = g.options.IsInstant
-			g.clients = append(g.clients, opened)
-			if g.options.UsesPaymentStreams {
-				if err := opened.startPaymentStream(); err != nil {
-					return fmt.Errorf("payment stream of member %d: %w", s.member, err)
-				}
-			}
+		if !isStarted[s.member] {
+			isStarted[s.member] = true
+			group.Go(func() error { return g.openMemberSender(ctx, s.member, &senders[s.member]) })
 		}
+	}
+	err := group.Wait()
+	for _, opened := range senders {
+		if opened != nil {
+			g.clients = append(g.clients, opened)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for _, s := range g.streams {
 		if g.options.IsInstant && s.isFirstOfMember {
 			started, err := startPayee(ctx, g.getMemberDirectory(s.member))
 			if err != nil {

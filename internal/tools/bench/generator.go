@@ -26,6 +26,7 @@ import (
 
 // Generator holds open sessions. Offer, SendRequest, Drain and Finish are called one at a time.
 type Generator struct {
+	cluster *config.Cluster
 	options Options
 	// planLimits holds the cumulative shares of all shards' sessions.
 	planLimits []float64
@@ -69,7 +70,7 @@ func Start(ctx context.Context, options Options) (*Generator, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{options: options, isHandedOver: make([]atomic.Bool, len(cluster.Replicas))}
+	g := &Generator{options: options, cluster: cluster, isHandedOver: make([]atomic.Bool, cluster.CountGenesisMembers())}
 	if err := g.planStreams(ctx, cluster); err != nil {
 		return nil, err
 	}
@@ -92,7 +93,7 @@ func (g *Generator) getMemberDirectory(member int) string {
 	if config.IsReplicaDirectory(g.options.Directory) {
 		return g.options.Directory
 	}
-	return config.GetReplicaPath(g.options.Directory, member)
+	return g.cluster.GetGenesisMemberPath(g.options.Directory, member)
 }
 
 // fetchCommittee asks the replicas for the current epoch, which the files of a directory may lack.
@@ -123,8 +124,11 @@ func (g *Generator) planStreams(ctx context.Context, cluster *config.Cluster) er
 	}
 	committee := fetchCommittee(ctx, cluster)
 	canSend := make([]bool, len(cluster.Replicas))
+	if g.options.UsesGateways {
+		canSend = make([]bool, cluster.CountGenesisMembers()) // Otherwise participants only receive.
+	}
 	for member := range canSend {
-		isActive := committee.IsActive(protocol.MemberID(member))
+		isActive := committee.IsActive(protocol.MemberID(member)) || committee.IsParticipant(protocol.MemberID(member))
 		g.isHandedOver[member].Store(!isActive)
 		canSend[member] = isActive && opening.counts[member] > 0 && !slices.Contains(g.options.IdleMembers, member)
 	}
@@ -132,6 +136,9 @@ func (g *Generator) planStreams(ctx context.Context, cluster *config.Cluster) er
 		directory, err := config.LoadDirectory(g.options.Directory)
 		if err != nil {
 			return err
+		}
+		if directory.Self.ID >= len(canSend) {
+			return fmt.Errorf("member %d cannot send: it has no opening accounts, or is a participant and --gateways is not set", directory.Self.ID)
 		}
 		clear(canSend[:directory.Self.ID])
 		clear(canSend[directory.Self.ID+1:])
@@ -160,7 +167,7 @@ func (g *Generator) planStreams(ctx context.Context, cluster *config.Cluster) er
 		sessionShares[index] = plan.share
 		if index%g.options.ShardCount == g.options.Shard {
 			g.streams = append(g.streams, &stream{
-				sessionPlan: plan, planIndex: index, isFirstOfMember: memberSessionCounts[plan.member] == 1, key: cluster.Replicas[plan.member].GetClientKeyID(),
+				sessionPlan: plan, planIndex: index, isFirstOfMember: memberSessionCounts[plan.member] == 1, key: committee.ListMemberKeys(protocol.MemberID(plan.member))[0],
 				source: payments.newSource(plan.member, index, g.options.Seed), isHandedOver: g.isHandedOver,
 			})
 		}

@@ -23,7 +23,8 @@ func CreateTemporary(initOptions config.InitOptions, options Options) (*Temporar
 	initOptions.BasePort = cmp.Or(options.BasePort, config.DefaultBasePort)
 	ports, err := &PortReservation{BasePort: options.BasePort}, initOptions.Validate()
 	if err == nil && options.BasePort == 0 {
-		ports, err = ReservePorts(initOptions.ReplicaCount + options.JoinerCount)
+		participantGroupCount := (initOptions.ParticipantCount + config.PortsPerReplica - 1) / config.PortsPerReplica
+		ports, err = ReservePorts(initOptions.ReplicaCount + options.JoinerCount + participantGroupCount)
 	}
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/payment"
 )
 
@@ -22,25 +23,31 @@ var errHandoverRefused = errors.New("the key cannot be handed over")
 // holder of the member's current gateway key can then open its envelopes.
 func (m *Member) HandOverKey(ctx context.Context, earlier ed25519.PrivateKey) error {
 	committee := m.GetEpochs().Latest()
-	key := findKeyID(committee, earlier)
-	current := m.directory.FindKey(m.ListMembers()[m.GetID()].GatewayKey)
+	key, isListed := m.findKeyNumber(earlier)
+	if !isListed {
+		if _, err := m.ReadParticipants(ctx); err != nil {
+			return err
+		}
+		key, isListed = m.findKeyNumber(earlier)
+	}
+	current := m.directory.FindKey(m.getOwnKeys().GatewayKey)
 	switch {
 	case committee.Version < payment.CompactVersion:
 		return fmt.Errorf("%w: the protocol version is %d, expected at least %d", errHandoverRefused, committee.Version, payment.CompactVersion)
-	case key < 0:
+	case !isListed:
 		return fmt.Errorf("%w: the cluster has never had it", errHandoverRefused)
 	case current == nil:
 		return fmt.Errorf("%w: %s lacks the member's current gateway key", errHandoverRefused, m.directory.Path)
 	case current.Equal(earlier):
 		return nil
 	}
-	connection, err := client.New(m.directory.Cluster.WithEpochs(m.GetEpochs()), current)
+	connection, err := m.openGatewayClient(current)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	handover := envelope.NewHandover(committee.ClusterID,
-		envelope.NumberedKey{Number: payment.KeyNumber(key), Key: earlier}, envelope.NumberedKey{Number: payment.KeyNumber(findKeyID(committee, current)), Key: current})
+	currentKey, _ := m.findKeyNumber(current)
+	handover := envelope.NewHandover(committee.ClusterID, envelope.NumberedKey{Number: key, Key: earlier}, envelope.NumberedKey{Number: currentKey, Key: current})
 	reply, err := connection.Submit(ctx, payment.AppendHandOverKey(nil, handover))
 	if err != nil {
 		return fmt.Errorf("hand over gateway key %d: %w", key, err)
@@ -51,11 +58,31 @@ func (m *Member) HandOverKey(ctx context.Context, earlier ed25519.PrivateKey) er
 	return nil
 }
 
-// findKeyID returns the index of key in committee.ClientKeys, or -1.
-func findKeyID(committee *protocol.Committee, key ed25519.PrivateKey) int {
-	return slices.IndexFunc(committee.ClientKeys, func(listed protocol.ClientKey) bool {
-		return config.Hex32(listed.PublicKey) == config.GetPublicKey(key)
-	})
+// openGatewayClient returns a client that signs with key, the member's current gateway key.
+func (m *Member) openGatewayClient(key ed25519.PrivateKey) (*client.Client, error) {
+	if m.directory.IsParticipant() {
+		return client.OpenParticipant(m.directory, config.GatewayKeyFileName)
+	}
+	return client.New(m.directory.Cluster.WithEpochs(m.GetEpochs()), key)
+}
+
+// findKeyNumber searches the committee, the member's own keys and the result of the latest ReadParticipants.
+func (m *Member) findKeyNumber(key ed25519.PrivateKey) (_ payment.KeyNumber, exists bool) {
+	committee, publicKey := m.GetEpochs().Latest(), signing.PublicKey(config.GetPublicKey(key))
+	if id := slices.IndexFunc(committee.ClientKeys, func(listed protocol.ClientKey) bool { return listed.PublicKey == publicKey }); id >= 0 {
+		return payment.KeyNumber(id), true
+	}
+	if m.directory.IsParticipant() {
+		if number, exists := envelope.FindParticipantKeyNumber(committee.GetParticipantIndex(m.GetID()), m.ownEntry, publicKey); exists {
+			return number, true
+		}
+	}
+	for index, participant := range m.participants {
+		if number, exists := envelope.FindParticipantKeyNumber(index, participant, publicKey); exists {
+			return number, true
+		}
+	}
+	return 0, false
 }
 
 // handOverInstalledKey precedes the replacement of gateway.key. A refusal must not keep a leaked key from being rotated, and

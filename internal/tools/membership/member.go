@@ -29,6 +29,10 @@ const (
 type Member struct {
 	directory *config.Directory
 	client    *client.Client
+	// participants is the result of the latest ReadParticipants.
+	participants []*protocol.Participant
+	// ownEntry is nil unless the member is a participant.
+	ownEntry *protocol.Participant
 }
 
 // Open connects for the replica directory at path and learns the current epoch.
@@ -40,21 +44,20 @@ func OpenThroughPeer(ctx context.Context, path, peerAddress string) (*Member, er
 	if err != nil {
 		return nil, err
 	}
-	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadClientKey)
-	if err != nil {
-		return nil, err
-	}
 	m := &Member{directory: directory}
-	if m.client, err = client.New(directory.Cluster, key, client.WithKeySource(directory.FindKey)); err != nil {
+	if err := m.openClient(); err != nil {
 		return nil, err
 	}
 	// No replica answers a retired key, but each proves that it is retired.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	opened := m.client
 	go func() {
 		for wait.Sleep(ctx, pollInterval) == nil {
-			if err := m.client.CheckKey(); err != nil {
+			if err := opened.CheckKey(); err != nil {
 				cancel(err)
+			} else if opened.IsKeyRefusedByQuorum() {
+				cancel(client.ErrKeyRefused)
 			}
 		}
 	}()
@@ -62,7 +65,26 @@ func OpenThroughPeer(ctx context.Context, path, peerAddress string) (*Member, er
 		m.Close()
 		return nil, fmt.Errorf("read the current epoch: %w", err)
 	}
+	if err := m.loadOwnEntry(ctx); err != nil {
+		m.Close()
+		return nil, err
+	}
 	return m, nil
+}
+
+// openClient sets client. It may replace directory by one that knows later epochs.
+func (m *Member) openClient() (err error) {
+	if m.directory.IsParticipant() {
+		m.client, err = client.OpenParticipant(m.directory, config.ClientKeyFileName)
+		return err
+	}
+	directory, key, err := m.directory.ReadCurrentKey((*config.Directory).ReadClientKey)
+	if err != nil {
+		return err
+	}
+	m.directory = directory
+	m.client, err = client.New(directory.Cluster, key, client.WithKeySource(directory.FindKey))
+	return err
 }
 
 // Close closes the connections.
@@ -74,7 +96,7 @@ func (m *Member) GetID() protocol.MemberID { return protocol.MemberID(m.director
 // GetEpochs returns the epochs as of the latest read.
 func (m *Member) GetEpochs() *protocol.Epochs { return m.client.GetReader().GetEpochs() }
 
-// ListMembers returns every member, past and present.
+// ListMembers returns every member with a replica, past and present.
 func (m *Member) ListMembers() []config.Replica {
 	return m.directory.Cluster.WithEpochs(m.GetEpochs()).ListMembers()
 }
@@ -93,9 +115,12 @@ func (m *Member) orderBarrier(ctx context.Context) error {
 	return nil
 }
 
-// readCurrentReviews is readReviews after orderBarrier.
+// readCurrentReviews is readReviews after orderBarrier and ReadParticipants.
 func (m *Member) readCurrentReviews(ctx context.Context, query governance.Query) (governance.Reviews, error) {
 	if err := m.orderBarrier(ctx); err != nil {
+		return nil, err
+	}
+	if _, err := m.ReadParticipants(ctx); err != nil {
 		return nil, err
 	}
 	return m.readReviews(ctx, query)
@@ -103,6 +128,9 @@ func (m *Member) readCurrentReviews(ctx context.Context, query governance.Query)
 
 // readReviews reflects the latest barrier and action of m.
 func (m *Member) readReviews(ctx context.Context, query governance.Query) (reviews governance.Reviews, _ error) {
+	if m.directory.IsParticipant() {
+		return nil, fmt.Errorf("member %d is a participant, which has no replica and takes no part in votes", m.GetID())
+	}
 	answer, err := m.client.GetReader().QueryGovernance(ctx, protocol.Encode(&query))
 	if err != nil {
 		return nil, err
@@ -122,6 +150,9 @@ func (m *Member) ReadProposal(ctx context.Context, id governance.ProposalID) (*g
 	if err := m.orderBarrier(ctx); err != nil {
 		return nil, err
 	}
+	if _, err := m.ReadParticipants(ctx); err != nil {
+		return nil, err
+	}
 	return m.queryProposal(ctx, id)
 }
 
@@ -138,6 +169,9 @@ func (m *Member) queryProposal(ctx context.Context, id governance.ProposalID) (*
 
 // ReviewChange returns change as the proposal that it would be. It signs no action.
 func (m *Member) ReviewChange(ctx context.Context, change *governance.Change) (*governance.Review, error) {
+	if change.Kind == governance.KindAddParticipants {
+		return m.reviewAdmission(ctx, change)
+	}
 	if err := protocol.Decode(protocol.Encode(change), &governance.Change{}); err != nil {
 		return nil, fmt.Errorf("the change is too large, expected at most %d words of %d bytes: %w", governance.MaxWordCount, governance.MaxWordSize, err)
 	}
@@ -192,7 +226,7 @@ func (m *Member) executeAction(ctx context.Context, action *governance.Action, n
 
 func (m *Member) orderAction(ctx context.Context, action *governance.Action, newKeys []ed25519.PrivateKey) (result governance.Result, _ error) {
 	committee := m.GetEpochs().Latest()
-	replicaKey := m.directory.FindKey(committee.Members[m.GetID()].ReplicaKey)
+	replicaKey := m.directory.FindKey(m.getOwnKeys().ReplicaKey)
 	if replicaKey == nil {
 		_, err := m.directory.ReadReplicaKey()
 		return result, errors.Join(fmt.Errorf("%s lacks the member's current replica key, which signs its decisions", m.directory.Path), err)

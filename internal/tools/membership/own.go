@@ -132,7 +132,12 @@ func (m *Member) enactNextKeys(ctx context.Context) error {
 		Kind: governance.KindRotate, Member: m.GetID(),
 		Entry: protocol.Member{ReplicaKey: getPublicKey(0)}, ClientKeys: []signing.PublicKey{getPublicKey(1), getPublicKey(2)},
 	}
-	if err := m.enactOwnChange(ctx, change, keys[:]...); err != nil {
+	if m.directory.IsParticipant() {
+		err = m.rotateParticipantKeys(ctx, change, keys[:])
+	} else {
+		err = m.enactOwnChange(ctx, change, keys[:]...)
+	}
+	if err != nil {
 		return err
 	}
 	_, err = m.installKeys(ctx)
@@ -140,14 +145,14 @@ func (m *Member) enactNextKeys(ctx context.Context) error {
 }
 
 func (m *Member) installKeys(ctx context.Context) (installedCount int, _ error) {
-	self := m.ListMembers()[m.GetID()]
+	current := m.getOwnKeys()
 	if err := m.SaveEpochs(); err != nil {
 		return 0, err
 	}
 	if err := m.handOverInstalledKey(ctx); err != nil {
 		return 0, err
 	}
-	return m.directory.InstallKeys(self.Member)
+	return m.directory.InstallKeys(current)
 }
 
 // AnnounceAddresses returns once an epoch with the member's new addresses has begun, and no earlier announcement

@@ -25,6 +25,9 @@ func LoadDescriptor(change *governance.Change, path string, version protocol.Ver
 	if err != nil {
 		return nil, err
 	}
+	if change.Kind != governance.KindReplaceKeys && member.IsParticipant() {
+		return nil, fmt.Errorf(`%s describes a participant, which "members propose add-participants" admits`, path)
+	}
 	change.Entry = protocol.Member{
 		Name: member.Name, PeerAddress: member.PeerAddress, ClientAddress: member.ClientAddress, ReplicaKey: signing.PublicKey(member.ReplicaKey),
 	}
@@ -37,26 +40,31 @@ func LoadDescriptor(change *governance.Change, path string, version protocol.Ver
 
 // DescribeChange says in one line everything that approving review would do.
 func (m *Member) DescribeChange(review *governance.Review) string {
-	members, subject, entry := m.ListMembers(), fmt.Sprint("member ", review.Member), &review.Entry
-	if int(review.Member) < len(members) {
-		subject += fmt.Sprintf(" (%s)", members[review.Member].Name)
+	subject, entry := fmt.Sprint("member ", review.Member), &review.Entry
+	if name, exists := m.findMemberName(review.Member); exists {
+		subject += fmt.Sprintf(" (%s)", name)
 	}
 	addresses := fmt.Sprintf("peer address %s and client address %s", entry.PeerAddress, entry.ClientAddress)
+	location := ", at " + addresses
+	if m.GetEpochs().Latest().IsParticipant(review.Member) {
+		location = ""
+	}
 	keys := fmt.Sprintf("replica key %x and client keys %x", entry.ReplicaKey, review.ClientKeys)
 	joiner := fmt.Sprintf("%q, with %s, %s", entry.Name, addresses, keys)
 	const leaverNote = "Its keys are retired for good, and the application decides what becomes of its data; the payment ledger blocks its accounts."
 	description := map[governance.Kind]string{
-		governance.KindAdd:         fmt.Sprintf("Add %s. It votes once it has caught up.", joiner),
-		governance.KindAddObserver: fmt.Sprintf("Add %s, as an observer. It receives all data and does not vote.", joiner),
-		governance.KindReplace:     fmt.Sprintf("Add %s. Once it has caught up, it votes and %s is removed. %s", joiner, subject, leaverNote),
-		governance.KindRemove:      fmt.Sprintf("Remove %s. %s", subject, leaverNote),
-		governance.KindPromote:     fmt.Sprintf("Make %s a voter once it has caught up.", subject),
-		governance.KindSuspend:     fmt.Sprintf("Suspend %s: none of its keys counts until a vote gives it new ones.", subject),
-		governance.KindReplaceKeys: fmt.Sprintf("Give control of %s to the holder of %s, at %s.", subject, keys, addresses),
-		governance.KindParameter:   fmt.Sprintf("Set %s.", strings.Join(review.Words, " to ")),
-		governance.KindMotion:      cmp.Or(review.MotionDescription, fmt.Sprintf("Motion: %s.", strings.Join(review.Words, " "))),
-		governance.KindRotate:      fmt.Sprintf("Rotate %s to %s.", subject, keys),
-		governance.KindAnnounce:    fmt.Sprintf("Move %s to %s.", subject, addresses),
+		governance.KindAdd:             fmt.Sprintf("Add %s. It votes once it has caught up.", joiner),
+		governance.KindAddObserver:     fmt.Sprintf("Add %s, as an observer. It receives all data and does not vote.", joiner),
+		governance.KindReplace:         fmt.Sprintf("Add %s. Once it has caught up, it votes and %s is removed. %s", joiner, subject, leaverNote),
+		governance.KindRemove:          fmt.Sprintf("Remove %s. %s", subject, leaverNote),
+		governance.KindPromote:         fmt.Sprintf("Make %s a voter once it has caught up.", subject),
+		governance.KindSuspend:         fmt.Sprintf("Suspend %s: none of its keys counts until a vote gives it new ones.", subject),
+		governance.KindReplaceKeys:     fmt.Sprintf("Give control of %s to the holder of %s%s.", subject, keys, location),
+		governance.KindParameter:       fmt.Sprintf("Set %s.", strings.Join(review.Words, " to ")),
+		governance.KindMotion:          cmp.Or(review.MotionDescription, fmt.Sprintf("Motion: %s.", strings.Join(review.Words, " "))),
+		governance.KindRotate:          fmt.Sprintf("Rotate %s to %s.", subject, keys),
+		governance.KindAnnounce:        fmt.Sprintf("Move %s to %s.", subject, addresses),
+		governance.KindAddParticipants: describeAdmission(review),
 	}[review.Kind]
 	if review.Kind == governance.KindPromote && review.MotionDescription != "" {
 		description += " " + review.MotionDescription + " " + leaverNote
@@ -93,6 +101,9 @@ func (m *Member) DescribeStage(review *governance.Review) string {
 	if review.Problem != "" && review.Stage != governance.StageOpen && review.Stage != governance.StageFailed {
 		return fmt.Sprintf("%s, but %s", review.Stage, review.Problem)
 	}
+	if review.Kind == governance.KindAddParticipants && review.Stage == governance.StageDone {
+		return fmt.Sprintf("in force: the new members have the numbers %d to %d", review.Joiner, int(review.Joiner)+len(review.Applicants)-1)
+	}
 	expiry := review.ExpiresAt.ToTime().Format(time.RFC3339)
 	return map[governance.Stage]string{
 		governance.StageOpen: fmt.Sprintf("open until %s, with %d of %d approvals, from members %v",
@@ -115,7 +126,12 @@ func (m *Member) CheckChange(ctx context.Context, review *governance.Review) err
 	switch review.Kind {
 	case governance.KindAdd, governance.KindAddObserver, governance.KindReplace:
 		return m.checkName(review)
+	case governance.KindAddParticipants:
+		return m.checkApplicants(review.Applicants)
 	case governance.KindRemove, governance.KindSuspend, governance.KindReplaceKeys:
+		if m.GetEpochs().Latest().IsParticipant(review.Member) {
+			return nil
+		}
 		return m.checkAvailability(ctx, review)
 	default:
 		return nil
@@ -123,11 +139,9 @@ func (m *Member) CheckChange(ctx context.Context, review *governance.Review) err
 }
 
 func (m *Member) checkName(review *governance.Review) error {
-	for _, member := range m.ListMembers() {
-		id := protocol.MemberID(member.ID)
-		if member.Name == review.Entry.Name && m.GetEpochs().Latest().IsActive(id) && (review.Kind != governance.KindReplace || review.Member != id) {
-			return fmt.Errorf("member %d already has the name %q", id, member.Name)
-		}
+	id, exists := m.listActiveNames()[review.Entry.Name]
+	if exists && (review.Kind != governance.KindReplace || review.Member != id) {
+		return fmt.Errorf("member %d already has the name %q", id, review.Entry.Name)
 	}
 	return nil
 }

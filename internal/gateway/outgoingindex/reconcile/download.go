@@ -270,7 +270,7 @@ func (d *download) endExpiredTurn() bool {
 }
 
 func (d *download) getFastestMode() sourceMode {
-	if d.missingCount < minBulkCount || d.mismatchCount > 0 {
+	if d.missingCount < minBulkCount || d.mismatchCount > 0 || d.Reader.IsParticipant() {
 		return modeAgreement
 	}
 	return modeOwnReplica

@@ -26,12 +26,7 @@ type State struct {
 // ReadState orders a read of the member's state. The instructions in prefix execute
 // directly before it, in the same request.
 func (r *Reconciler) ReadState(ctx context.Context, session *client.Session, estimate payment.Result, prefix ...[]byte) (*State, error) {
-	var keys []protocol.KeyID
-	for id, key := range r.Reader.GetEpochs().Latest().ClientKeys {
-		if key.Member == r.Identity.Member {
-			keys = append(keys, protocol.KeyID(id))
-		}
-	}
+	keys := r.Reader.GetEpochs().Latest().ListMemberKeys(r.Identity.Member)
 	for {
 		// All partitions are read in one request, so their days must be estimated before it executes.
 		state, err := readDays(ctx, session, keys, listPartitions(&estimate), prefix)

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/wait"
+)
+
+const (
+	keyCheckInterval = 250 * time.Millisecond
+	keyLookupTimeout = 3 * time.Second
+	// keyProblemDelay covers a rotation, and replicas that start.
+	keyProblemDelay = 3 * time.Second
+)
+
+var errKeyRefused = fmt.Errorf("%w: it has been replaced or suspended, or the member has left; put the current key into %s",
+	client.ErrKeyRefused, config.GatewayKeyFileName)
+
+// watchParticipantKey returns ErrKeyReplaced once the replicas accept another key of the directory in place of the
+// gateway's. A new gateway verifies the outbox against the ledger, whether a rotation or a vote has replaced the key.
+func (g *Gateway) watchParticipantKey(ctx context.Context) error {
+	refused := g.health.Register("gateway_key_refused", health.Critical, keyProblemDelay)
+	defer refused.Report(nil)
+	for wait.Sleep(ctx, keyCheckInterval) == nil {
+		if !g.client.IsKeyRefused() {
+			refused.Report(nil)
+			continue
+		}
+		keys, err := g.directory.ListKeyCandidates(config.GatewayKeyFileName)
+		if refused.Report(errors.Join(errKeyRefused, err)); err != nil {
+			continue
+		}
+		if slices.ContainsFunc(keys, func(key ed25519.PrivateKey) bool { return g.isReplacementKey(ctx, key) }) {
+			return ErrKeyReplaced
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) isReplacementKey(ctx context.Context, key ed25519.PrivateKey) bool {
+	if key.Equal(g.client.GetPrivateKey()) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
+	defer cancel()
+	member, err := client.FindParticipant(ctx, g.directory.Cluster.WithEpochs(g.client.GetEpochs()), key)
+	return err == nil && member == int(g.member)
+}
