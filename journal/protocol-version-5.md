@@ -76,7 +76,8 @@ See [reserve, decide, record](acceptance.md). The plan was a short decision that
 
 ## 6. Participants
 
-Member numbers keep 2 bytes in results and snapshots. The result of a payment that concerns a participant links to the previous block with one, so that a replica can serve it its own payments.
+Member numbers keep 2 bytes in results and snapshots. The limit rises from 4,096 to 15,024, and the marker of the version 4 cancellation with it.
+Results gain the tags `9d` and `9e`, and a day the flag 2. [Participants](participants.md) has the design.
 
 ## 7. One hash pass
 
