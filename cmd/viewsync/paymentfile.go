@@ -25,7 +25,7 @@ type fileOptions struct {
 	gatewayOptions
 	statusReportPath                string
 	decimalSeparator                string
-	timeout                         time.Duration
+	timeout, instantTimeout         time.Duration
 	ignoredColumns, ignoredElements []string
 	expectedCount, expectedSum      string
 	shortensReferences              bool
@@ -39,6 +39,7 @@ func (o *fileOptions) addFlags(command *cobra.Command) {
 	addIgnoreColumnFlag(command, &o.ignoredColumns)
 	flags.StringArrayVar(&o.ignoredElements, "ignore-element", nil, "`NAME` of an XML element that is not read; repeatable")
 	flags.BoolVar(&o.shortensReferences, "shorten-references", false, "cut off XML remittance text above 140 characters (default: refuse the file)")
+	flags.DurationVar(&o.instantTimeout, "instant-timeout", 0, "let each INST payment of a pacs.008 wait for its payee until this long after its AccptncDtTm")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "give up after this long without an outcome")
 	flags.StringVar(&o.expectedCount, "expected-count", "", "refuse the file unless it has this `NUMBER` of payments")
 	flags.StringVar(&o.expectedSum, "expected-sum", "", "refuse the file unless its amounts add up to this `AMOUNT`, such as 1262.50")
@@ -51,7 +52,10 @@ func addIgnoreColumnFlag(command *cobra.Command, headings *[]string) {
 func (o *fileOptions) getReaderOptions(command *cobra.Command, directory *config.Directory) (options paymentfile.Options, err error) {
 	options = paymentfile.Options{
 		ClusterID: directory.Cluster.ToProtocol().ClusterID, Member: directory.Self.ID, IgnoredColumns: o.ignoredColumns, IgnoredElements: o.ignoredElements,
-		ShortensReferences: o.shortensReferences,
+		ShortensReferences: o.shortensReferences, InstantTimeout: o.instantTimeout,
+	}
+	if o.instantTimeout < 0 || o.instantTimeout > payment.MaxAcceptanceTime {
+		return options, fmt.Errorf("--instant-timeout is %v, expected at most %v and not negative", o.instantTimeout, payment.MaxAcceptanceTime)
 	}
 	switch o.decimalSeparator {
 	case "":

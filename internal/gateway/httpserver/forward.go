@@ -11,6 +11,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -75,7 +76,12 @@ func (x *exchange) relayResponse(response *election.Response) (mustRepeat bool, 
 		x.writer.Header().Del("Location")
 		return false, fmt.Errorf("the request was interrupted, and the paying gateway has refused its repeat with status %d", response.Status)
 	}
-	writeContent(x.writer, response.Status, "application/json", response.Body)
+	// The authenticated headers lack the type.
+	contentType := "application/json"
+	if x.request.URL.Path == api.ISO20022Path && response.Status == http.StatusOK {
+		contentType = xmlContentType
+	}
+	writeContent(x.writer, response.Status, contentType, response.Body)
 	return false, nil
 }
 

@@ -77,6 +77,49 @@ paths:
         "202": {$ref: "#/components/responses/Pending"}
         "404": {$ref: "#/components/responses/NotFound"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/iso20022:
+    post:
+      operationId: exchangeISO20022
+      x-scope: pay
+      summary: Pay, return, decide or look up with an ISO 20022 message, and get the outcomes as pacs.002
+      description: |
+        pacs.008 and pacs.004 execute like a batch of up to 10,000 transactions in 16 MiB. pacs.002 decides on the
+        reserved payments whose MsgId it names. pacs.028 looks up to 100 payments up by TxId or UETR, and needs the scope
+        read-own in place of pay. Every message is safe to repeat with the same parameters. Errors have a JSON body.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/fence"
+        - $ref: "#/components/parameters/redirectFence"
+        - $ref: "#/components/parameters/pinnedDay"
+        - $ref: "#/components/parameters/batchSequence"
+        - name: instant_timeout_ms
+          in: query
+          description: Unless it is 0, a payment with LclInstrm/Cd INST and no XpryDtTm requires acceptance until this long after its AccptncDtTm.
+          schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+        - name: ignore_elements
+          in: query
+          description: The names of elements that are not read, separated by commas.
+          schema: {type: string}
+        - name: shorten_references
+          in: query
+          description: Cuts off remittance text above 140 characters, which is otherwise refused.
+          schema: {type: boolean, default: false}
+      requestBody:
+        required: true
+        content:
+          application/xml:
+            schema: {type: string}
+      responses:
+        "200":
+          description: A pacs.002.001.10 with one TxInfAndSts for each transaction, in the same order.
+          headers:
+            Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+          content:
+            application/xml: {}
+        "307": {$ref: "#/components/responses/Resend"}
+        "412": {$ref: "#/components/responses/StaleFence"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/payment-batches:
     post:
       operationId: submitBatch
@@ -609,6 +652,7 @@ paths:
         - $ref: "#/components/parameters/fingerprint"
         - $ref: "#/components/parameters/incoming"
         - $ref: "#/components/parameters/reserved"
+        - $ref: "#/components/parameters/streamFormat"
         - name: follow
           in: query
           description: Waits for new payments, instead of ending after those saved before the call.
@@ -638,6 +682,7 @@ paths:
         - $ref: "#/components/parameters/fingerprint"
         - $ref: "#/components/parameters/incoming"
         - $ref: "#/components/parameters/reserved"
+        - $ref: "#/components/parameters/streamFormat"
         - name: limit
           in: query
           schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
@@ -815,6 +860,11 @@ components:
       in: query
       description: Selects the payments that wait for this member's decision, in place of final outcomes. It excludes incoming.
       schema: {type: boolean, default: false}
+    streamFormat:
+      name: format
+      in: query
+      description: Adds document to each payment and return. It needs incoming or reserved.
+      schema: {type: string, enum: [pacs.008]}
     incoming:
       name: incoming
       in: query
@@ -1238,6 +1288,9 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         business_day: {$ref: "#/components/schemas/BusinessDay"}
         member: {type: integer, description: The member that submitted the payment.}
+        document:
+          type: string
+          description: In a stream with format=pacs.008, the payment as pacs.008.001.08 or the return as pacs.004.001.09.
         envelope:
           type: string
           enum: [sealed, unreadable]

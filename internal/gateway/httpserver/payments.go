@@ -163,17 +163,21 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
+	outcomes, err := s.executeBatch(ctx, x, submitted, releaseDecodedBytes)
+	if err == nil {
+		writeBody(x.writer, http.StatusOK, &api.BatchOutcome{Outcomes: outcomes})
+	}
+	return err
+}
+
+// executeBatch takes the result of admitBatch as releaseDecodedBytes.
+func (s *Server) executeBatch(ctx context.Context, x *exchange, submitted *transfers, releaseDecodedBytes func()) ([]api.Outcome, error) {
 	submitted.releaseBudgets = func() {
 		releaseDecodedBytes()
 		x.releaseBody()
 	}
 	x.attempt.NeedsPin = x.attempt.NeedsPin && len(submitted.rows) > 1
-	outcomes, err := s.executeTransfers(ctx, x, submitted)
-	if err != nil {
-		return err
-	}
-	writeBody(x.writer, http.StatusOK, &api.BatchOutcome{Outcomes: outcomes})
-	return nil
+	return s.executeTransfers(ctx, x, submitted)
 }
 
 func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -124,6 +125,9 @@ type Server struct {
 
 	paymentStreamSlots *semaphore.Weighted
 	streamUploadBytes  *semaphore.Weighted
+
+	// knownDay is a payment.Date that the business day has reached, or 0.
+	knownDay atomic.Uint32
 }
 
 // Listen binds the addresses in config. The caller must then call Run.
@@ -186,6 +190,10 @@ func (s *Server) listRoutes() []route {
 	return []route{
 		{pattern: "POST /v1/payments", scope: access.ScopePay, serveAtPayer: s.submitPayment, parameters: fence},
 		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serveAtPayer: s.submitBatch, parameters: fence, isBatch: true},
+		{
+			pattern: "POST " + api.ISO20022Path, scope: access.ScopePay, alternativeScope: access.ScopeReadOwn, serveAtPayer: s.exchangeISO20022, isBatch: true,
+			parameters: []string{fenceParameter, api.InstantTimeoutParameter, api.IgnoredElementsParameter, api.ShortenReferencesParameter},
+		},
 		{pattern: "POST " + api.PaymentStreamPath, scope: access.ScopePay, serve: s.servePaymentStream, parameters: []string{api.OrderParameter}},
 		{pattern: "POST /v1/payments/{id}/cancellation", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},
 		{pattern: "POST /v1/cancellations", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},
@@ -205,8 +213,8 @@ func (s *Server) listRoutes() []route {
 		{pattern: "PUT /v1/bank-codes/{code}", scope: access.ScopeAdminister, serve: s.setSettlementAccount},
 		{pattern: "GET " + api.CurrentDayPath, scope: access.ScopeAny, serve: s.getCurrentDay},
 		{pattern: "GET /v1/days/{date}", scope: access.ScopeReadAll, serve: s.getDayReport},
-		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "follow"}},
-		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "limit"}},
+		{pattern: "GET /v1/stream", scope: access.ScopeReadOwn, serve: s.streamPayments, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "format", "follow"}},
+		{pattern: "GET /v1/stream/page", scope: access.ScopeReadOwn, serve: s.getStreamPage, parameters: []string{"cursor", "from_sequence", "from_index", "fingerprint", "incoming", "reserved", "format", "limit"}},
 		{pattern: "GET /v1/statements/{date}", scope: access.ScopeReadOwn, serve: s.getStatement, parameters: []string{"format", "resumable", "cursor"}},
 		{pattern: "GET /v1/status", scope: access.ScopeMonitor, serve: s.getStatus},
 		{pattern: "GET /metrics", scope: access.ScopeMonitor, serve: s.getMetrics},

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -46,6 +47,8 @@ type selection struct {
 	start       api.Position
 	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
 	isReserved bool
+	// addsDocuments sets api.OrderedPayment.Document.
+	addsDocuments bool
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
 	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
@@ -82,6 +85,10 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if isIncoming && isReserved {
 		return newInvalidError(errors.New("incoming selects settled payments, and cannot be combined with reserved"))
 	}
+	addsDocuments := parameters.Has("format")
+	if addsDocuments && (parameters.Get("format") != "pacs.008" || !isIncoming && !isReserved) {
+		return newInvalidError(fmt.Errorf("format is %.40q, expected pacs.008 together with incoming=true or reserved=true", parameters.Get("format")))
+	}
 	start.Sequence = max(start.Sequence, 1)
 	if !s.streamSlots.TryAcquire(1) {
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d streams are open", maxStreams))
@@ -95,6 +102,7 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		return err
 	}
 	selected := &selection{Server: s, start: start, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	selected.addsDocuments = addsDocuments
 	caller := getCaller(ctx)
 	selected.checkCaller = func(ctx context.Context) error {
 		return cmp.Or(s.Elector.WaitForRevocations(ctx), caller.CheckToken(ctx))
@@ -134,10 +142,15 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
 		return nil, nil
 	}
+	decodeEntry := api.DecodeEntry
 	if s.isReserved {
-		return api.DecodeReservedEntry(entry, s.Currency, s.Keyring)
+		decodeEntry = api.DecodeReservedEntry
 	}
-	return api.DecodeEntry(entry, s.Currency, s.Keyring)
+	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
+	if ordered != nil && s.addsDocuments {
+		ordered.Document, err = iso20022.FormatIncoming(ordered, s.Committee.ClusterID, s.Currency)
+	}
+	return ordered, err
 }
 
 func (s *Server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {

@@ -71,6 +71,9 @@ func (r *response) decodeResult(request *Request) error {
 	if request.Result == nil {
 		return nil
 	}
+	if report, isXML := request.Result.(*StatusReport); isXML {
+		return r.decodeStatusReport(report)
+	}
 	// Unmarshal would keep the fields that an earlier, invalid response has set.
 	if request.resetResult != nil {
 		request.resetResult()

@@ -227,6 +227,8 @@ type OrderedPayment struct {
 	Result
 	// Envelope is a name from payment.EnvelopeState. Unless it is empty, the reference and the details are not shown.
 	Envelope string `json:"envelope,omitempty"`
+	// Document is the payment as pacs.008, or the return as pacs.004, in a stream that asks for it.
+	Document string `json:"document,omitempty"`
 }
 
 // AccountRequest asks to open an account.

@@ -1,5 +1,5 @@
-// Package iso20022 reads pacs.008 and pacs.004 messages, and writes pacs.002 status reports. It streams, so memory
-// does not grow with the number of transactions.
+// Package iso20022 reads and writes pacs.008, pacs.004 and pacs.002 messages, and reads pacs.028. It streams payments, so
+// memory does not grow with their number.
 package iso20022
 
 import (
@@ -30,6 +30,7 @@ func ReadPayments(input io.Reader, options paymentfile.Options, visit func(payme
 	reader := &pacsReader{
 		documents: documents, currency: options.Currency, dates: paymentfile.DateParser{GetToday: options.GetToday}, visit: visit,
 		shortensReferences: options.ShortensReferences, carriesDetails: options.CarriesDetails, layout: &transferLayout,
+		instantTimeout: options.InstantTimeout,
 	}
 	checker := newElementChecker(reader, options)
 	if err := walkXML(documents, checker); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/payment"
 )
@@ -21,6 +22,7 @@ const (
 	maxIdentifierLength  = 35
 	maxInformationLength = 105
 
+	neverReceivedCode = "AG09"
 	// narrativeCode is the status reason code that refers to the additional information.
 	narrativeCode        = "NARR"
 	repeatedInformation  = "repeated: this is the outcome of an earlier submission; it was not executed again"
@@ -142,16 +144,39 @@ type Outcome struct {
 	// IsUnknown means that the payment may have settled earlier, whatever Reason is.
 	IsUnknown  bool
 	IsRepeated bool
+	// IsPending means that the payment has no final outcome yet, and IsAbsent that the gateway has never received it.
+	IsPending, IsAbsent bool
 	// Sequence is zero if the payment has no position.
 	Sequence uint64
 	Index    uint32
 	Time     time.Time
 }
 
+// NewOutcome converts the outcome of a payment or of a decision.
+func NewOutcome(outcome *api.Outcome) Outcome {
+	converted := Outcome{
+		Reason: outcome.GetReason(), PayeeReason: outcome.PayeeReason, Time: outcome.Time,
+		IsUnknown: outcome.Status == api.StatusUnknown, IsRepeated: outcome.Repeated,
+	}
+	if outcome.Position != nil {
+		converted.Sequence = uint64(outcome.Sequence)
+		converted.Index = outcome.Index
+	}
+	return converted
+}
+
 // WriteStatus reports the outcome of one payment.
 func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome Outcome) error {
 	var status transactionStatus
 	switch {
+	case outcome.IsPending:
+		status.Status = "PDNG"
+	case outcome.IsAbsent:
+		status.Status = "RJCT"
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: neverReceivedCode}, Information: api.CodeNotFound}}
+	case outcome.Reason == payment.ReasonNotReserved:
+		status.Status = "PDNG"
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: outcome.Reason.String()}}
 	case outcome.IsUnknown:
 		status.Status = "PDNG"
 		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: unknownInformation}}

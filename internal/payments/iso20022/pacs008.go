@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
@@ -25,6 +26,8 @@ const (
 	maxRemittanceSize = 16 << 10
 	// placeholderID stands for an identifier that the sender does not have.
 	placeholderID = "NOTPROVIDED"
+	// instantInstrument is the LclInstrm/Cd of an instant payment.
+	instantInstrument = "INST"
 )
 
 // The elements that are read. Those from instructionIDField on belong to one transaction.
@@ -35,6 +38,7 @@ const (
 	totalAmountField
 	groupDateField
 	deadlineField
+	groupInstrumentField
 	instructionIDField
 	endToEndIDField
 	transactionIDField
@@ -49,6 +53,8 @@ const (
 	dateField
 	clearingSystemField
 	creditorMemberField
+	instrumentField
+	acceptanceTimeField
 	returnIDField
 	positionField
 	originalAmountField
@@ -106,6 +112,9 @@ var transferLayout = messageLayout{name: "pacs.008", element: "FIToFICstmrCdtTrf
 	creditorReferenceField: {"CdtTrfTxInf", "RmtInf", "Strd", "CdtrRefInf", "Ref"},
 	groupDateField:         {"GrpHdr", "IntrBkSttlmDt"},
 	deadlineField:          {"GrpHdr", "XpryDtTm"},
+	groupInstrumentField:   {"GrpHdr", "PmtTpInf", "LclInstrm", "Cd"},
+	instrumentField:        {"CdtTrfTxInf", "PmtTpInf", "LclInstrm", "Cd"},
+	acceptanceTimeField:    {"CdtTrfTxInf", "AccptncDtTm"},
 	dateField:              {"CdtTrfTxInf", "IntrBkSttlmDt"},
 	clearingSystemField:    {"CdtTrfTxInf", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
 	creditorMemberField:    {"CdtTrfTxInf", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
@@ -132,6 +141,7 @@ type pacsReader struct {
 	visit              func(paymentfile.Payment) error
 	shortensReferences bool
 	carriesDetails     func() (bool, error)
+	instantTimeout     time.Duration
 
 	layout       *messageLayout
 	messageName  string
@@ -220,7 +230,7 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 	switch {
 	case len(value) > maxFieldSize:
 		return paymentfile.NewError(line, strings.Join(relativePath[1:], "/"), "has more than %d bytes", maxFieldSize)
-	case (index == groupDateField || index == deadlineField) && r.transactionCount > 0:
+	case (index == groupDateField || index == deadlineField || index == groupInstrumentField) && r.transactionCount > 0:
 		return paymentfile.NewError(line, strings.Join(relativePath, "/"), "comes after a transaction that it applies to")
 	case field.line == 0:
 		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line, markup: r.documents.getElementMarkup()}
@@ -286,7 +296,7 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 			"transaction_id": r.fields[transactionIDField], "creditor_member": r.fields[creditorMemberField], "expires_at": r.fields[deadlineField],
 		})
 	}
-	if err := r.checkReferenceLength(reference); err != nil {
+	if err := cmp.Or(err, r.checkReferenceLength(reference)); err != nil {
 		return paymentfile.Payment{}, err
 	}
 	hasOmittedDetails, err := r.readDetails(&transfer)
@@ -315,8 +325,19 @@ func (r *pacsReader) readCreditorMember(transfer *payment.Transfer) error {
 	return paymentfile.SetCreditorMember(transfer, r.fields[creditorMemberField].text)
 }
 
+// readDeadline also makes an instant payment with a deadline require acceptance.
 func (r *pacsReader) readDeadline(transfer *payment.Transfer) (err error) {
+	isInstant := r.chooseField("", instrumentField, groupInstrumentField).text == instantInstrument
 	transfer.ExpiresAt, err = payment.ParseDeadline(r.fields[deadlineField].text)
+	if err == nil && transfer.ExpiresAt == 0 && isInstant && r.instantTimeout > 0 {
+		field := r.chooseField("AccptncDtTm", acceptanceTimeField)
+		start, err := payment.ParseDeadline(field.text)
+		if err != nil || start == 0 {
+			return paymentfile.NewError(field.line, field.name, "is %.40q, expected the time with a zone at which the timeout of an instant payment begins", field.text)
+		}
+		transfer.ExpiresAt = start + payment.Deadline(r.instantTimeout.Milliseconds())
+	}
+	transfer.RequiresAcceptance = isInstant && transfer.ExpiresAt != 0
 	return err
 }
 

@@ -5,6 +5,7 @@ package paymentfile
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -68,6 +69,14 @@ type Payment struct {
 	MisreadIDCandidates string
 }
 
+// ToAPI returns the JSON form in which p is submitted.
+func (p *Payment) ToAPI(currency payment.Currency) api.Payment {
+	if p.Return != nil {
+		return api.NewReturn(p.Return, currency)
+	}
+	return api.NewPayment(p.Transfer, currency)
+}
+
 // OriginalIDs are the identifiers in a pacs.008 message that a status report repeats.
 type OriginalIDs struct {
 	MessageID     string
@@ -92,6 +101,8 @@ type Options struct {
 	DecimalSeparator byte
 	// ShortensReferences accepts remittance text above payment.MaxReferenceLength, of which the payee gets only a part.
 	ShortensReferences bool
+	// InstantTimeout, unless it is 0, gives an instant payment of pacs.008 without XpryDtTm a deadline that long after AccptncDtTm.
+	InstantTimeout time.Duration
 	// ExpectedCount and ExpectedSum are nil, or the number of payments and the sum of their amounts in minor units,
 	// which the caller compares with what it has read. A reader skips the checks for damage that they make needless.
 	ExpectedCount *int

@@ -74,7 +74,7 @@ func (s *sender) cancelRows(ctx context.Context, rows []paymentfile.Payment) ([]
 			if !isSent(row) {
 				return s.lookUpOutcome(ctx, &row, &outcomes[index])
 			}
-			submitted := convertRow(&row, s.currency)
+			submitted := row.ToAPI(s.currency)
 			return s.sendRequest(ctx, api.NewCancellationRequest(&submitted, &outcomes[index]))
 		})
 	}

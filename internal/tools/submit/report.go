@@ -111,10 +111,8 @@ func (r *Report) WriteBatch(batch Batch) error {
 
 func (r *Report) writeOutcome(reported *paymentfile.Payment, outcome *api.Outcome) error {
 	r.Summary.AddOutcome(outcome)
-	var position api.Position
 	var sequenceText, indexText string
-	if outcome.Position != nil {
-		position = *outcome.Position
+	if position := outcome.Position; position != nil {
 		sequenceText, indexText = strconv.FormatUint(uint64(position.Sequence), 10), strconv.FormatUint(uint64(position.Index), 10)
 	}
 	err := r.rows.WriteRow(outcome.ID, outcome.Status, outcome.Reason, sequenceText, indexText,
@@ -122,10 +120,7 @@ func (r *Report) writeOutcome(reported *paymentfile.Payment, outcome *api.Outcom
 	if err != nil || r.statuses == nil {
 		return err
 	}
-	return r.statuses.WriteStatus(reported, iso20022.Outcome{
-		Reason: outcome.GetReason(), PayeeReason: outcome.PayeeReason, IsUnknown: outcome.Status == api.StatusUnknown, IsRepeated: outcome.Repeated,
-		Sequence: uint64(position.Sequence), Index: position.Index, Time: outcome.Time,
-	})
+	return r.statuses.WriteStatus(reported, iso20022.NewOutcome(outcome))
 }
 
 // Close completes the report. It does not close the outputs.

@@ -26,14 +26,6 @@ func isSent(row paymentfile.Payment) bool {
 	return row.Purpose == payment.PurposePayment && payment.ValidateNewPaymentID(row.ID) == nil
 }
 
-// convertRow returns the JSON form of a row that isSent accepts.
-func convertRow(row *paymentfile.Payment, currency payment.Currency) api.Payment {
-	if row.Return != nil {
-		return api.NewReturn(row.Return, currency)
-	}
-	return api.NewPayment(row.Transfer, currency)
-}
-
 // preparedBatch is a batch with the body of its request.
 type preparedBatch struct {
 	payments []paymentfile.Payment
@@ -51,7 +43,7 @@ func prepareBatch(rows []paymentfile.Payment, currency payment.Currency) (prepar
 	payments := make([]api.Payment, 0, len(rows))
 	for index := range rows {
 		if isSent(rows[index]) {
-			payments = append(payments, convertRow(&rows[index], currency))
+			payments = append(payments, rows[index].ToAPI(currency))
 		}
 	}
 	body, err := api.EncodeBatch(payments)

@@ -1,0 +1,270 @@
+package httpserver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/iso20022"
+	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
+
+const xmlContentType = "application/xml"
+
+// flagReplacer turns the advice in an error of iso20022, which names flags of viewsync submit, into query parameters.
+var flagReplacer = strings.NewReplacer(
+	"pass --ignore-element ", "add the query parameter "+api.IgnoredElementsParameter+"=",
+	"pass --shorten-references", "add the query parameter "+api.ShortenReferencesParameter+"=true",
+)
+
+// transactionStatus is one TxInfAndSts of a response.
+type transactionStatus struct {
+	reported paymentfile.Payment
+	outcome  iso20022.Outcome
+}
+
+func newMessageError(cause error) error {
+	if errors.Is(cause, api.ErrBatchTooLarge) {
+		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, cause.Error())
+	}
+	return newInvalidError(errors.New(flagReplacer.Replace(cause.Error())))
+}
+
+func (s *Server) exchangeISO20022(ctx context.Context, x *exchange) error {
+	scope, executeMessage := access.ScopePay, s.executePaymentMessages
+	kind := iso20022.FindMessageKind(x.body)
+	switch kind {
+	case iso20022.KindDecisions:
+		executeMessage = s.executeDecisionMessage
+	case iso20022.KindStatusRequests:
+		scope, executeMessage = access.ScopeReadOwn, s.executeStatusRequestMessage
+	case iso20022.KindPayments:
+	}
+	if !x.hasScope(scope) {
+		return newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("the token lacks the scope %s, which this message needs", scope))
+	}
+	// Only payments wait in admitBatch, which bounds the cost of parsing.
+	if kind != iso20022.KindPayments && len(x.body) > maxDecisionsBodySize {
+		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("a pacs.002 or pacs.028 has more than %d bytes", maxDecisionsBodySize))
+	}
+	statuses, err := executeMessage(ctx, x)
+	if err != nil {
+		return err
+	}
+	var report bytes.Buffer
+	writer, err := iso20022.NewStatusReportWriter(&report, rand.Text(), time.Now())
+	for index := 0; index < len(statuses) && err == nil; index++ {
+		err = writer.WriteStatus(&statuses[index].reported, statuses[index].outcome)
+	}
+	if err := cmp.Or(err, writer.Close()); err != nil {
+		return dispatch.MarkUnknown(err)
+	}
+	writeContent(x.writer, http.StatusOK, xmlContentType, report.Bytes())
+	return nil
+}
+
+func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]transactionStatus, error) {
+	options, err := s.parseReaderOptions(x.request)
+	if err != nil {
+		return nil, err
+	}
+	releaseDecodedBytes, err := s.admitBatch(ctx, int64(len(x.body)))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseDecodedBytes()
+	statuses, err := s.readPaymentMessages(ctx, x.body, options)
+	if err != nil {
+		return nil, err
+	}
+	submitted := &transfers{payments: make([]api.Payment, len(statuses)), isBatch: true}
+	for index := range statuses {
+		submitted.payments[index] = statuses[index].reported.ToAPI(s.Currency)
+	}
+	if err := submitted.parseRows(s.Currency, false); err != nil {
+		return nil, err
+	}
+	outcomes, err := s.executeBatch(ctx, x, submitted, releaseDecodedBytes)
+	for index := range outcomes {
+		statuses[index].outcome = iso20022.NewOutcome(&outcomes[index])
+	}
+	return statuses, err
+}
+
+func (s *Server) parseReaderOptions(request *http.Request) (paymentfile.Options, error) {
+	parameters := request.URL.Query()
+	timeout, timeoutError := parseInteger(parameters, api.InstantTimeoutParameter, 0, 0, uint64(payment.MaxAcceptanceTime.Milliseconds()))
+	shortensReferences, shortenError := parseBoolean(parameters, api.ShortenReferencesParameter)
+	return paymentfile.Options{
+		Member: int(s.Member), Currency: s.Currency, InstantTimeout: time.Duration(timeout) * time.Millisecond, ShortensReferences: shortensReferences,
+		IgnoredElements: strings.Split(parameters.Get(api.IgnoredElementsParameter), ","),
+		// Before payment.CompactVersion the parties are refused like those of any request, and never dropped.
+		CarriesDetails: func() (bool, error) { return true, nil },
+	}, cmp.Or(timeoutError, shortenError)
+}
+
+// readPaymentMessages orders a read of the business day only if a date may be later than the one that it last read.
+func (s *Server) readPaymentMessages(ctx context.Context, body []byte, options paymentfile.Options) (statuses []transactionStatus, err error) {
+	today := payment.Date(s.knownDay.Load())
+	hasDate := false
+	options.GetToday = func() (payment.Date, error) {
+		hasDate = true
+		return today, nil
+	}
+	readPayments := func() error {
+		statuses = statuses[:0]
+		return iso20022.ReadPayments(bytes.NewReader(body), options, func(next paymentfile.Payment) error {
+			if len(statuses) == api.MaxBatchPayments {
+				return api.ErrBatchTooLarge
+			}
+			statuses = append(statuses, transactionStatus{reported: next})
+			return next.IDError
+		})
+	}
+	err = readPayments()
+	if err != nil && hasDate {
+		calendar, readError := s.readCalendar(ctx)
+		if readError != nil {
+			// An earlier request may have made the payments.
+			return nil, dispatch.MarkUnknown(readError)
+		}
+		if calendar.Today != today {
+			today = calendar.Today
+			s.knownDay.Store(uint32(today))
+			err = readPayments()
+		}
+	}
+	if err == nil && len(statuses) == 0 {
+		err = errors.New("the message has no transaction")
+	}
+	if err != nil {
+		return nil, newMessageError(err)
+	}
+	return statuses, nil
+}
+
+func (s *Server) readCalendar(ctx context.Context) (payment.Result, error) {
+	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
+		return payment.Result{}, err
+	}
+	_, calendar, err := s.orderDayRead(ctx, payment.CurrentDay)
+	return calendar, err
+}
+
+// verifyCaller is confirmToken for an exchange, which a standby may have forwarded.
+func (s *Server) verifyCaller(ctx context.Context, x *exchange) error {
+	if err := s.Elector.WaitForRevocations(ctx); err != nil {
+		return err
+	}
+	return x.attempt.VerifyCaller(ctx)
+}
+
+func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
+	decisions, err := iso20022.ReadDecisions(bytes.NewReader(x.body), s.Committee.ClusterID)
+	if err != nil {
+		return nil, newMessageError(err)
+	}
+	if err := s.verifyCaller(ctx, x); err != nil {
+		return nil, err
+	}
+	results, err := s.Acceptance.Decide(ctx, decisions)
+	if err != nil {
+		return nil, convertChangeError(err)
+	}
+	statuses := make([]transactionStatus, len(results))
+	for index := range results {
+		var instruction payment.Instruction
+		reservation := decisions[index].Reservation
+		outcome := newDecisionOutcome(&results[index], reservation, &instruction)
+		messageID := iso20022.FormatMessageID(s.Committee.ClusterID, api.Position{Sequence: protocol.Sequence(reservation.Sequence), Index: reservation.Index})
+		statuses[index].outcome = iso20022.NewOutcome(&outcome)
+		statuses[index].reported.Original = paymentfile.OriginalIDs{MessageID: messageID, MessageName: iso20022.IncomingTransferName}
+		statuses[index].setIdentifiers(instruction.CopyTransfer())
+	}
+	return statuses, nil
+}
+
+// setIdentifiers reports the identifiers with which transfer was saved.
+func (t *transactionStatus) setIdentifiers(transfer payment.Transfer) {
+	original := &t.reported.Original
+	original.TransactionID = cmp.Or(transfer.TransactionID, transfer.ID)
+	original.EndToEndID = transfer.EndToEndID
+	original.UETR = transfer.UETR
+	// That of a return is a hash.
+	if transfer.Purpose != payment.PurposeReturn {
+		original.InstructionID = transfer.InstructionID
+	}
+}
+
+func (s *Server) executeStatusRequestMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
+	requests, err := iso20022.ReadStatusRequests(bytes.NewReader(x.body))
+	if err != nil {
+		return nil, newMessageError(err)
+	}
+	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
+		return nil, err
+	}
+	// With a term, the concurrent lookups do not modify x.
+	if _, err := s.waitForTerm(ctx, x); err != nil {
+		return nil, err
+	}
+	if err := s.verifyCaller(ctx, x); err != nil {
+		return nil, err
+	}
+	statuses := make([]transactionStatus, len(requests))
+	var lookups errgroup.Group
+	for index := range requests {
+		lookups.Go(func() (err error) {
+			statuses[index], err = s.lookUpStatus(ctx, x, &requests[index])
+			return err
+		})
+	}
+	return statuses, lookups.Wait()
+}
+
+func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso20022.StatusRequest) (status transactionStatus, err error) {
+	status.reported.Original = request.Original
+	found := dispatch.Outcome{State: dispatch.StateAbsent}
+	for index := 0; index < len(request.Subjects) && err == nil && found.State == dispatch.StateAbsent; index++ {
+		found, err = s.findPayment(ctx, x, &lookup{subject: request.Subjects[index], isFencing: true})
+	}
+	switch {
+	case err != nil:
+	case found.State == dispatch.StatePending:
+		status.outcome.IsPending = true
+	case found.State == dispatch.StateAbsent:
+		status.outcome.IsUnknown, err = s.mayHaveLostRecord(ctx, request)
+		status.outcome.IsAbsent = !status.outcome.IsUnknown
+	default:
+		transfer := dispatch.DecodeTransfer(found.Record)
+		outcome := newOutcome(transfer.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: found.Record})
+		status.outcome = iso20022.NewOutcome(&outcome)
+		status.setIdentifiers(transfer)
+	}
+	return status, err
+}
+
+// mayHaveLostRecord reports whether the payment of request may have executed although a lookup has not found it.
+func (s *Server) mayHaveLostRecord(ctx context.Context, request *iso20022.StatusRequest) (bool, error) {
+	if request.Subjects[0].Kind == payment.SubjectUETR && s.Committee.Version == protocol.Version1 {
+		return true, nil
+	}
+	if request.Date == 0 {
+		return false, nil
+	}
+	calendar, err := s.readCalendar(ctx)
+	return request.Date < calendar.Cutoff, err
+}
