@@ -110,7 +110,8 @@ func (s *Server) parseReaderOptions(request *http.Request) (paymentfile.Options,
 	shortensReferences, shortenError := parseBoolean(parameters, api.ShortenReferencesParameter)
 	return paymentfile.Options{
 		Member: int(s.Member), Currency: s.Currency, InstantTimeout: time.Duration(timeout) * time.Millisecond, ShortensReferences: shortensReferences,
-		IgnoredElements: strings.Split(parameters.Get(api.IgnoredElementsParameter), ","),
+		IgnoredElements:    strings.FieldsFunc(parameters.Get(api.IgnoredElementsParameter), func(character rune) bool { return character == ',' }),
+		RefusesLostParties: true,
 		// Before payment.CompactVersion the parties are refused like those of any request, and never dropped.
 		CarriesDetails: func() (bool, error) { return true, nil },
 	}, cmp.Or(timeoutError, shortenError)

@@ -98,7 +98,7 @@ paths:
           schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
         - name: ignore_elements
           in: query
-          description: The names of elements that are not read, separated by commas.
+          description: The elements that are not read, separated by commas, such as UltmtDbtr,Dbtr/Id. A customer's data that the payee would not get must be listed.
           schema: {type: string}
         - name: shorten_references
           in: query

@@ -82,6 +82,8 @@ type elementChecker struct {
 	envelope     *envelopeChecker
 	member       int
 	ignoredNames []string
+	// refusesLostParties is paymentfile.Options.RefusesLostParties.
+	refusesLostParties bool
 	// ignoredDepth is the length of the path of the open ignored element, or zero.
 	ignoredDepth int
 	// nodes holds the open message and its open elements.
@@ -99,6 +101,7 @@ type elementChecker struct {
 // newElementChecker also makes reader pass each payment to the checker first.
 func newElementChecker(reader *pacsReader, options paymentfile.Options) *elementChecker {
 	c := &elementChecker{reader: reader, envelope: newEnvelopeChecker(&reader.dates), member: options.Member, ignoredNames: options.IgnoredElements}
+	c.refusesLostParties = options.RefusesLostParties
 	visit := reader.visit
 	reader.visit = func(completed paymentfile.Payment) error {
 		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed)); err != nil {
@@ -115,7 +118,7 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 	if c.ignoredDepth > 0 {
 		return nil
 	}
-	if slices.Contains(c.ignoredNames, name) {
+	if c.isIgnored(path) {
 		c.ignoredDepth = len(path)
 		if c.reader.messageDepth == 0 {
 			c.envelope.skipElement(path)
@@ -142,6 +145,10 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		if node == nil {
 			return c.newRefusal(path, line, unsupportedProblem)
 		}
+		if relativePath := path[c.reader.messageDepth:]; c.refusesLostParties && isLostPartyElement(relativePath) {
+			lostName := strings.Join(relativePath[1:], "/")
+			return paymentfile.NewError(line, lostName, "would not reach the payee; to pay without it, pass --ignore-element %s", lostName)
+		}
 		c.nodes = append(c.nodes, node)
 		isDescriptive = node.isDescriptive
 	default:
@@ -154,6 +161,11 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		return nil
 	}
 	return c.checkAttributes(name, attributes, line)
+}
+
+func (c *elementChecker) isIgnored(path []string) bool {
+	name := getAncestor(path, 0)
+	return len(c.ignoredNames) > 0 && (slices.Contains(c.ignoredNames, name) || slices.Contains(c.ignoredNames, getAncestor(path, 1)+"/"+name))
 }
 
 // knownAttributes are read, or describe only the markup.

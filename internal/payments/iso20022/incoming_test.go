@@ -87,3 +87,18 @@ func TestInstantPaymentWithADeadlineRequiresAcceptance(t *testing.T) {
 	_, err := collectPayments(addToGroup(instant), options)
 	requireErrorPrefix(t, err, `line 2: AccptncDtTm is ""`)
 }
+
+func TestLostPartyDataIsRefusedOnRequest(t *testing.T) {
+	options := euroOptions
+	options.RefusesLostParties = true
+	message := addToTransaction("<UltmtDbtr><Nm>n</Nm></UltmtDbtr><Cdtr><Nm>n</Nm><CtctDtls/></Cdtr>")
+	readOnlyPayment(t, message)
+	for _, expected := range []string{"line 5: Dbtr/Id", "line 7: UltmtDbtr", "line 7: Cdtr/CtctDtls"} {
+		name := strings.Fields(expected)[2]
+		_, err := collectPayments(message, options)
+		requireErrorPrefix(t, err, expected+" would not reach the payee; to pay without it, pass --ignore-element "+name)
+		options.IgnoredElements = append(options.IgnoredElements, name)
+	}
+	_, err := collectPayments(message, options)
+	require.NoError(t, err)
+}

@@ -43,6 +43,21 @@ func (d *detailFields) addElement(path []string, text []byte, line int) {
 	}
 }
 
+// isLostPartyElement reports whether the element at path, which is relative to its message, describes a customer in a way that
+// payment.Details cannot hold.
+func isLostPartyElement(path []string) bool {
+	if path[0] != transferLayout.transactionElement {
+		return false
+	}
+	switch name := getAncestor(path, 0); len(path) {
+	case 2:
+		return name == "UltmtDbtr" || name == "UltmtCdtr" || name == "InitgPty"
+	case 3:
+		return (path[1] == "Dbtr" || path[1] == "Cdtr") && name != "Nm" && name != "PstlAdr"
+	}
+	return false
+}
+
 // readDetails sets the details of a transfer that is otherwise valid, if the cluster carries them.
 func (r *pacsReader) readDetails(transfer *payment.Transfer) (areOmitted bool, _ error) {
 	if r.details == (detailFields{}) {

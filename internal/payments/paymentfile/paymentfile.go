@@ -92,7 +92,7 @@ type Options struct {
 	ClusterID protocol.Hash
 	Member    int
 	// IgnoredColumns and IgnoredElements name the CSV headings, in any case, and the XML elements that are not read.
-	// Any other that the reader does not know is refused.
+	// Any other that the reader does not know is refused. An element's name may follow that of its parent, as in Dbtr/Id.
 	IgnoredColumns, IgnoredElements []string
 	// Currency is the cluster's currency. Any other is refused.
 	Currency payment.Currency
@@ -101,6 +101,8 @@ type Options struct {
 	DecimalSeparator byte
 	// ShortensReferences accepts remittance text above payment.MaxReferenceLength, of which the payee gets only a part.
 	ShortensReferences bool
+	// RefusesLostParties refuses what a pacs.008 says about a customer beside its name and address, which the payee would not get.
+	RefusesLostParties bool
 	// InstantTimeout, unless it is 0, gives an instant payment of pacs.008 without XpryDtTm a deadline that long after AccptncDtTm.
 	InstantTimeout time.Duration
 	// ExpectedCount and ExpectedSum are nil, or the number of payments and the sum of their amounts in minor units,
