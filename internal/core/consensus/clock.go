@@ -21,8 +21,10 @@ const (
 	slowRecentTimeouts = 16
 	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks excuse a time whose basis has expired.
 	wallClockTimeouts = expiryTimeouts / 2
-	// readingIntervals is the number of status intervals between a voter's readings.
+	// readingIntervals is the number of status intervals between a voter's readings before preciseTimeVersion.
 	readingIntervals = 2
+	// From preciseTimeVersion on, which has deadlines, a leader replaces readings that it received a status interval ago.
+	preciseTimeVersion = protocol.Version5
 )
 
 type prepareTime struct {
@@ -51,6 +53,8 @@ type blockClock struct {
 	readings   *protocol.Collector[*protocol.ClockReading]
 	receivedAt []time.Duration
 	takenAt    time.Duration
+	// takenReceivedAt is the arrival of the oldest reading that the leader used at takenAt.
+	takenReceivedAt time.Duration
 
 	allowsSlowPrepares bool
 }
@@ -160,10 +164,12 @@ func (c *blockClock) HasRecentTime(parent *protocol.Block) bool {
 }
 
 // TakeReadings returns a quorum of recent readings for the child of parent. It returns nil if there is none,
-// or if the time of parent is recent and less than a base timeout has passed since the last quorum.
+// or if the time of parent needs no replacement yet.
 func (c *blockClock) TakeReadings(parent *protocol.Block) []protocol.ClockReading {
 	now, quorum := c.runtime.Now(), c.committee.Quorum()
-	if now-c.takenAt < c.committee.BaseTimeout && c.HasRecentTime(parent) {
+	isRequired := now-c.takenAt >= c.committee.BaseTimeout || !c.HasRecentTime(parent)
+	isImprecise := c.committee.Version >= preciseTimeVersion && now-c.takenReceivedAt >= c.committee.StatusInterval
+	if !isRequired && !isImprecise {
 		return nil
 	}
 	selected := c.readings.Select(quorum, func(reading *protocol.ClockReading) bool {
@@ -172,10 +178,15 @@ func (c *blockClock) TakeReadings(parent *protocol.Block) []protocol.ClockReadin
 	if selected == nil {
 		return nil
 	}
-	c.takenAt = now
 	slices.SortStableFunc(selected, func(a, b *protocol.ClockReading) int {
 		return cmp.Compare(c.receivedAt[b.Signer], c.receivedAt[a.Signer])
 	})
+	oldestReceivedAt := c.receivedAt[selected[quorum-1].Signer]
+	if !isRequired && oldestReceivedAt <= c.takenReceivedAt {
+		return nil
+	}
+	c.takenAt = now
+	c.takenReceivedAt = oldestReceivedAt
 	readings := make([]protocol.ClockReading, quorum)
 	for index := range readings {
 		readings[index] = *selected[index]
@@ -190,16 +201,27 @@ func (e *Engine) getViewRank() protocol.Rank {
 	return protocol.Rank{View: e.votes.EnteredView(), Sequence: e.committee.Base.Sequence}
 }
 
+// getReadingIntervals returns the time between two readings of a voter on one basis, and between two on different ones.
+func (c *blockClock) getReadingIntervals() (idleInterval, busyInterval time.Duration) {
+	status := c.committee.StatusInterval
+	if c.committee.Version < preciseTimeVersion {
+		return readingIntervals * status, readingIntervals * status
+	}
+	// An idle voter sends at a tick.
+	return status - c.committee.TickInterval(), status / 2
+}
+
 // sendClockReading sends the leader a reading once per interval, and at once on a NEW-VIEW or on the first
 // certificate after a pause.
 func (e *Engine) sendClockReading() {
 	if isUnchecked := e.runtime.IsClockUnchecked; isUnchecked != nil && isUnchecked() {
 		return
 	}
-	c, now, interval := e.clock, e.runtime.Now(), readingIntervals*e.committee.StatusInterval
+	c, now := e.clock, e.runtime.Now()
+	idleInterval, busyInterval := c.getReadingIntervals()
 	basis := e.getViewRank().Max(e.getHighestCertifiedID().Rank())
-	isNewBasis := basis.View > c.sentBasis.View || basis != c.sentBasis && now-c.basisSentAt >= interval
-	if basis.View != e.votes.EnteredView() || !isNewBasis && now-c.sentAt < interval || c.IsExpired(basis) {
+	isNewBasis := basis.View > c.sentBasis.View || basis != c.sentBasis && now-c.basisSentAt >= busyInterval
+	if basis.View != e.votes.EnteredView() || !isNewBasis && now-c.sentAt < idleInterval || c.IsExpired(basis) {
 		return
 	}
 	c.sentAt = now
@@ -215,7 +237,7 @@ func (e *Engine) sendClockReading() {
 	}
 }
 
-// HandleClockReading keeps a voter's reading for the leader. It checks at most one per status interval and
+// HandleClockReading keeps a voter's reading for the leader. It checks at most two per status interval and
 // one per proposal.
 func (e *Engine) HandleClockReading(from protocol.MemberID, reading *protocol.ClockReading) {
 	if !e.verifier.IsSignedBySender(from, reading) || e.view.lastProposed == nil || reading.Basis.Compare(e.view.lastProposed.ID().Rank()) > 0 {
@@ -223,7 +245,7 @@ func (e *Engine) HandleClockReading(from protocol.MemberID, reading *protocol.Cl
 	}
 	c, now := e.clock, e.runtime.Now()
 	previous := c.readings.Get(from)
-	if previous != nil && c.countPrepares(reading.Basis) <= c.countPrepares(previous.Basis) && now-c.receivedAt[from] < e.committee.StatusInterval {
+	if previous != nil && c.countPrepares(reading.Basis) <= c.countPrepares(previous.Basis) && now-c.receivedAt[from] < e.committee.StatusInterval/2 {
 		return
 	}
 	c.receivedAt[from] = now
