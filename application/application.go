@@ -91,6 +91,14 @@ type EpochObserver interface {
 	BeginEpoch(epoch Epoch)
 }
 
+// PreciseTimeUser is an optional interface of an Application that compares Context.Time with deadlines.
+type PreciseTimeUser interface {
+	// NeedsPreciseTime asks a correct leader to keep block time within 100 ms and a network delay of the clocks, instead of
+	// 0.7 s. That costs signatures and bytes. It is called often, and concurrently with every other method. Its result need not
+	// be deterministic, but has its effect only while a quorum of replicas, with the leader, agrees.
+	NeedsPreciseTime() bool
+}
+
 // Epoch describes a period in which the members, their keys and the protocol version are fixed.
 type Epoch struct {
 	Number  int

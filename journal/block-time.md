@@ -30,3 +30,16 @@ deadline of 0.625 s. A NEW-VIEW is a quorum's statement too, so it is now a basi
 A restarted voter first dated its earlier votes by a stored wall-clock time. Two of 3,000 seeds stalled with frozen view
 timers: after a clock jump it refused a good block that needed its vote. It now treats all of them as expired, and f+1
 clocks that find the time recent excuse the block. Clocks can thus help but never block, and nothing is stored.
+
+## Precise time for deadlines
+
+A deadline is only as exact as block time, which trailed by up to 0.7 s: readings were up to 200 ms old, and a leader replaced them every 500 ms.
+In the precise mode a voter sends a reading every 50 ms while blocks flow, and every 90 ms while none does. The leader replaces a quorum once it has held the oldest of it for 100 ms.
+A simulator test checks the bound under steady and sporadic load.
+
+**It was first always on under version 5,** in the commit "Keep block time within a status interval under a correct leader". Up to 20 blocks a second then carry 1.9 KB of readings with 31 replicas, which every
+replica verifies. Five simulator tests of thin or lossy links and of exact timing failed. A voter behind 200 ms and 2% loss voted in 19 and 26 of 100 samples, where the test asks for over half.
+I did not separate the added bytes from the changed schedule of those seeds. Clusters without deadlines would have paid for nothing either way.
+
+**So the application asks for it.** The ledger does for ten minutes after a deadline, by a flag that is not replicated. The first deadline would still get a coarse time, so a gateway orders an
+announcement first. That replaces the ordered read with which it compared its clock with block time. The cost on thin links remains while deadlines are in use.

@@ -55,6 +55,15 @@ func (fields *Fields) cutDeadline(data []byte) (rest []byte, isValid bool) {
 	return data[deadlineSize:], fields.ExpiresAt.isInRange()
 }
 
+// KindAnnounceDeadlines exists from CompactVersion.
+const KindAnnounceDeadlines Kind = 0x1a
+
+// AppendAnnounceDeadlines appends an instruction without a result, after which the replicas keep block time precise for
+// ten minutes. So does every payment with a deadline.
+func AppendAnnounceDeadlines(buffer []byte) []byte {
+	return append(buffer, byte(KindAnnounceDeadlines))
+}
+
 // ExpiryOverhead is the size that AppendExpiry adds to a transfer.
 const ExpiryOverhead = 1
 

@@ -26,6 +26,7 @@
 //	find liquidity  kind, funding or defunding
 //	query liquidity kind, sequence (8 bytes)
 //	hand over key   kind, the fields of a KeyHandover
+//	announce deadlines kind
 //	expiry          25, transfer with a deadline
 //	set acceptance  kind, mode (1 byte)
 //	decision        kind, sequence and index (varints), verdict (1 byte), a rejection's code (4 bytes), transfer
@@ -261,6 +262,8 @@ func (instruction *Instruction) Decode(data []byte) error {
 	case kind == cancellationTag:
 		kind, version, isValid = KindTransfer, CancellationVersion, instruction.decodeAnyPurpose(data[1:])
 		instruction.IsCancellation = isValid
+	case kind == KindAnnounceDeadlines && len(data) == 1:
+		version, isValid = CompactVersion, true
 	case kind == expiryTag:
 		kind, isValid = KindTransfer, instruction.decodeExpiry(data[1:])
 	case kind == KindRefusal:

@@ -128,6 +128,8 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 	case KindHandOverKey:
 		handover, _ := DecodeHandOverKey(data)
 		encoded = AppendHandOverKey(nil, handover)
+	case KindAnnounceDeadlines:
+		encoded = AppendAnnounceDeadlines(nil)
 	case KindQueryHandovers:
 		encoded = AppendQueryHandovers(nil)
 	case KindQueryOwners:

@@ -21,10 +21,8 @@ const (
 	slowRecentTimeouts = 16
 	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks excuse a time whose basis has expired.
 	wallClockTimeouts = expiryTimeouts / 2
-	// readingIntervals is the number of status intervals between a voter's readings before preciseTimeVersion.
+	// readingIntervals is the number of status intervals between a voter's readings, unless isPrecise.
 	readingIntervals = 2
-	// From preciseTimeVersion on, which has deadlines, a leader replaces readings that it received a status interval ago.
-	preciseTimeVersion = protocol.Version5
 )
 
 type prepareTime struct {
@@ -168,7 +166,7 @@ func (c *blockClock) HasRecentTime(parent *protocol.Block) bool {
 func (c *blockClock) TakeReadings(parent *protocol.Block) []protocol.ClockReading {
 	now, quorum := c.runtime.Now(), c.committee.Quorum()
 	isRequired := now-c.takenAt >= c.committee.BaseTimeout || !c.HasRecentTime(parent)
-	isImprecise := c.committee.Version >= preciseTimeVersion && now-c.takenReceivedAt >= c.committee.StatusInterval
+	isImprecise := c.isPrecise() && now-c.takenReceivedAt >= c.committee.StatusInterval
 	if !isRequired && !isImprecise {
 		return nil
 	}
@@ -201,10 +199,21 @@ func (e *Engine) getViewRank() protocol.Rank {
 	return protocol.Rank{View: e.votes.EnteredView(), Sequence: e.committee.Base.Sequence}
 }
 
+// isPrecise reports whether a leader replaces readings that it received a status interval ago. See journal/block-time.md.
+func (c *blockClock) isPrecise() bool {
+	return c.runtime.NeedsPreciseTime != nil && c.runtime.NeedsPreciseTime()
+}
+
+// getMinReadingGap returns the time for which a leader ignores further readings of a voter on the same basis.
+func (c *blockClock) getMinReadingGap() time.Duration {
+	_, busyInterval := c.getReadingIntervals()
+	return min(busyInterval, c.committee.StatusInterval)
+}
+
 // getReadingIntervals returns the time between two readings of a voter on one basis, and between two on different ones.
 func (c *blockClock) getReadingIntervals() (idleInterval, busyInterval time.Duration) {
 	status := c.committee.StatusInterval
-	if c.committee.Version < preciseTimeVersion {
+	if !c.isPrecise() {
 		return readingIntervals * status, readingIntervals * status
 	}
 	// An idle voter sends at a tick.
@@ -237,7 +246,7 @@ func (e *Engine) sendClockReading() {
 	}
 }
 
-// HandleClockReading keeps a voter's reading for the leader. It checks at most two per status interval and
+// HandleClockReading keeps a voter's reading for the leader. It checks at most one per getMinReadingGap and
 // one per proposal.
 func (e *Engine) HandleClockReading(from protocol.MemberID, reading *protocol.ClockReading) {
 	if !e.verifier.IsSignedBySender(from, reading) || e.view.lastProposed == nil || reading.Basis.Compare(e.view.lastProposed.ID().Rank()) > 0 {
@@ -245,7 +254,7 @@ func (e *Engine) HandleClockReading(from protocol.MemberID, reading *protocol.Cl
 	}
 	c, now := e.clock, e.runtime.Now()
 	previous := c.readings.Get(from)
-	if previous != nil && c.countPrepares(reading.Basis) <= c.countPrepares(previous.Basis) && now-c.receivedAt[from] < e.committee.StatusInterval/2 {
+	if previous != nil && c.countPrepares(reading.Basis) <= c.countPrepares(previous.Basis) && now-c.receivedAt[from] < c.getMinReadingGap() {
 		return
 	}
 	c.receivedAt[from] = now

@@ -10,6 +10,8 @@ type Runtime struct {
 	Environment
 	// IsClockUnchecked, if set, reports that the wall clock has yet to be compared with those of the peers, so no reading may be signed.
 	IsClockUnchecked func() bool
+	// NeedsPreciseTime, if set, is that of application.PreciseTimeUser.
+	NeedsPreciseTime func() bool
 	Logger           *slog.Logger
 	// OnMark, if set, is called with the name of each rare branch that is reached.
 	OnMark func(name string)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/commit"
 	"mirova.example/viewsync/internal/core/environment"
@@ -53,6 +54,9 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 		n.advance()
 	})
 	n.runtime.IsClockUnchecked = n.clock.isUnchecked
+	if user, isUser := config.Application.(application.PreciseTimeUser); isUser {
+		n.runtime.NeedsPreciseTime = user.NeedsPreciseTime
+	}
 	epochs, err := n.loadEpochs(config)
 	if err != nil {
 		return err

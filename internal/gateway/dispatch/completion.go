@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"context"
-	"time"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
@@ -106,7 +105,6 @@ func (c *completer) applyReply(request *sentRequest) error {
 		return err
 	}
 	blockTime := reply.Time.UnixNano()
-	c.latestBlockTime.Store(&blockTimeSample{blockTime: reply.Time, receivedAt: time.Now()})
 	for offset, current := range request.operations {
 		current.record = outgoingindex.Record{
 			Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + offset), Time: blockTime,
@@ -117,6 +115,7 @@ func (c *completer) applyReply(request *sentRequest) error {
 		}
 	}
 	c.latestSequence.Store(reply.Sequence)
+	c.sampleBlockTime(reply.Time, request.operations)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/payment"
@@ -11,15 +12,32 @@ import (
 const (
 	// maxClockDifference bounds the difference between block time and the gateway's clock at which it accepts a new deadline.
 	maxClockDifference = 2 * time.Second
-	// blockTimeLifetime is the age up to which a blockTimeSample spares a payment an ordered read.
-	blockTimeLifetime = time.Minute
+	// deadlineLifetime is the time for which the reply to a deadline or to its announcement spares the next one an announcement.
+	deadlineLifetime = time.Minute
 )
 
 // ErrFieldUnavailable means that a request has executed nothing, because the cluster cannot honor one of its fields now.
 var ErrFieldUnavailable = errors.New("nothing was sent")
 
 // blockTimeSample is the time of the block of a reply, with the gateway's clock at the arrival of that reply.
-type blockTimeSample struct{ blockTime, receivedAt time.Time }
+type blockTimeSample struct {
+	blockTime, receivedAt time.Time
+	// deadlineReceivedAt is receivedAt of the latest reply to a deadline or to its announcement.
+	deadlineReceivedAt time.Time
+}
+
+// sampleBlockTime follows the reply to operations.
+func (c *completer) sampleBlockTime(blockTime time.Time, operations []*operation) {
+	sample := &blockTimeSample{blockTime: blockTime, receivedAt: time.Now(), deadlineReceivedAt: c.latestBlockTime.Load().deadlineReceivedAt}
+	if slices.ContainsFunc(operations, (*operation).makesTimePrecise) {
+		sample.deadlineReceivedAt = sample.receivedAt
+	}
+	c.latestBlockTime.Store(sample)
+}
+
+func (o *operation) makesTimePrecise() bool {
+	return o.kind == payment.KindAnnounceDeadlines || o.expiresAt != 0 && o.mayExecute() && !o.group.attempt.IsCancellation
+}
 
 // getClockDifference advances the block time by the monotonic clock, so it also shows a later step of the wall clock.
 func (s *blockTimeSample) getClockDifference(now time.Time) time.Duration {
@@ -29,15 +47,15 @@ func (s *blockTimeSample) getClockDifference(now time.Time) time.Duration {
 // checkFields returns an error if the ledger would not decode one of operations, or would compare its deadline with a time
 // far from the gateway's.
 func (t *Term) checkFields(operations []*operation) error {
-	isConfirmed := false
+	isAnnounced := false
 	for _, candidate := range operations {
 		err := t.checkFieldsByLatestBlock(candidate)
-		if err != nil && !isConfirmed {
-			// The term's latest block may only be old.
-			if err := t.Confirm(t.lifetime); err != nil {
+		if err != nil && !isAnnounced {
+			// The term's latest block may only be old. An earlier protocol version ignores the announcement.
+			if _, err := t.orderFirst(t.lifetime, NewRow(payment.AppendAnnounceDeadlines(nil))); err != nil {
 				return err
 			}
-			isConfirmed = true
+			isAnnounced = true
 			err = t.checkFieldsByLatestBlock(candidate)
 		}
 		if err != nil {
@@ -60,8 +78,8 @@ func (t *Term) checkFieldsByLatestBlock(candidate *operation) error {
 	}
 	sample := t.latestBlockTime.Load()
 	now := time.Now()
-	if sample == nil || now.Sub(sample.receivedAt) > blockTimeLifetime {
-		return fmt.Errorf("%w: expires_at needs a block time of the last %v", ErrFieldUnavailable, blockTimeLifetime)
+	if now.Sub(sample.deadlineReceivedAt) > deadlineLifetime {
+		return fmt.Errorf("%w: expires_at needs a block time of the last %v", ErrFieldUnavailable, deadlineLifetime)
 	}
 	if difference := sample.getClockDifference(now); difference > maxClockDifference {
 		return fmt.Errorf("%w: block time differs from the gateway's clock by %v, and expires_at needs at most %v",

@@ -65,7 +65,7 @@ type Term struct {
 	generation atomic.Uint64
 	// latestSequence is the latest block that has executed a request of the term. It is raised before a commit.
 	latestSequence atomic.Uint64
-	// latestBlockTime is nil before the first reply.
+	// latestBlockTime is stored only by the completer.
 	latestBlockTime atomic.Pointer[blockTimeSample]
 	// calendar is replaced before the outbox drops a partition.
 	calendar atomic.Pointer[calendar]
@@ -78,6 +78,7 @@ func NewTerm(ctx context.Context, config Config) *Term {
 	t := &Term{config: config, startTime: time.Now(), queue: newQueue(), ready: make(chan struct{})}
 	t.lifetime, t.end = context.WithCancelCause(ctx)
 	t.calendar.Store(&calendar{})
+	t.latestBlockTime.Store(&blockTimeSample{})
 	return t
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -68,4 +69,25 @@ func TestNewFundingOfTheOldLayoutNeedsACleanASCIIIDFromVersion5(t *testing.T) {
 	agent.requireReason(accented, payment.ReasonMalformed)
 	agent.requireReason(decodeInstruction(accented).AppendCompact(nil), payment.ReasonNone)
 	h.openSession(2, 1).claimFence().requireReason(saved, payment.ReasonDuplicateID)
+}
+
+func TestPreciseTimeIsNeededOnlyAfterARecentDeadline(t *testing.T) {
+	h := newHarness(t, Rules{IsTrial: true}).beginVersion2().beginVersion5()
+	for _, step := range []struct {
+		delay       time.Duration
+		instruction []byte
+		expected    bool
+	}{
+		{0, plainPayment, false},
+		{0, payment.AppendAnnounceDeadlines(nil), true},
+		{preciseTimeDuration, plainPayment, true},
+		{0, encodePayment(payment.Transfer{ExpiresAt: 1}), true},
+		{preciseTimeDuration, plainPayment, true},
+		{time.Second, plainPayment, false},
+	} {
+		h.block.Sequence++
+		h.block.Time = h.block.Time.Add(step.delay)
+		h.ledger.Execute(&application.Request{Context: h.block, Session: 1, Instructions: [][]byte{step.instruction}}, new(resultList))
+		require.Equal(t, h.ledger.NeedsPreciseTime(), step.expected)
+	}
 }

@@ -57,6 +57,9 @@ func (ledger *Ledger) executeUnrecorded(request *application.Request, index int,
 		return ledger.state.executeClaim(request, instruction.Generation)
 	case payment.KindCommitCheckpoint:
 		return ledger.state.commitCheckpoint(request.Member, request.Instructions[index])
+	case payment.KindAnnounceDeadlines:
+		ledger.deadlineUse.addInstruction(request.Time, true)
+		return payment.Result{}
 	case payment.KindHandOverKey:
 		return payment.Result{Reason: ledger.state.handOverKey(&request.Context, request.Instructions[index])}
 	case payment.KindSetStatus:

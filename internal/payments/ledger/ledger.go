@@ -51,6 +51,8 @@ type Ledger struct {
 	// baselineAccountCount is the number of accounts at the latest Capture or Restore.
 	baselineAccountCount int
 
+	deadlineUse deadlineUse
+
 	window   window
 	recorder recorder
 	// instruction is the buffer of decodeSingle, and addresses that of prefetchBalances.

@@ -127,6 +127,8 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 		result = l.executeTransfer(call, data)
 	case instruction.Kind >= payment.KindSetAcceptance && instruction.Kind <= payment.KindSetSettlementAccount:
 		result = l.executeAcceptanceInstruction(call, data)
+	case instruction.Kind == payment.KindAnnounceDeadlines:
+		result = payment.Result{}
 	case instruction.Kind == payment.KindHandOverKey:
 		result.Reason = l.handOverKey(call, data)
 	case instruction.Kind >= payment.KindQueryHandovers && instruction.Kind <= payment.KindQueryBankCodes:

@@ -77,7 +77,8 @@ func newGenesisState(chunkCount, chunkSize int) (state applicationState) {
 // hashApplication folds each instruction into one entry and returns the entry's new value. It is
 // neither idempotent nor commutative, so a repeated, lost or reordered instruction changes the state.
 type hashApplication struct {
-	genesis, state applicationState
+	needsPreciseTime bool
+	genesis, state   applicationState
 	// isModified marks the chunks that were copied for a write since the last LoadGenesis, Capture or
 	// Restore. The others are shared and immutable.
 	isModified []bool
@@ -188,3 +189,6 @@ func (s *stateSnapshot) AppendChunk(buffer []byte, index int) []byte {
 }
 
 func (*stateSnapshot) Release() {}
+
+// NeedsPreciseTime implements application.PreciseTimeUser.
+func (a *hashApplication) NeedsPreciseTime() bool { return a.needsPreciseTime }

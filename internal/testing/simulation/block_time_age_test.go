@@ -15,7 +15,7 @@ const maxProposalDelay = 10 * time.Millisecond
 func TestCorrectLeaderKeepsBlockTimeWithinAStatusInterval(t *testing.T) {
 	for _, pause := range []time.Duration{0, 37 * time.Millisecond, 370 * time.Millisecond} {
 		t.Run(fmt.Sprint("pause_", pause), func(t *testing.T) {
-			runScript(t, Config{Size: 7}, func(s *Simulation) {
+			runScript(t, Config{Size: 7, NeedsPreciseTime: true}, func(s *Simulation) {
 				s.SaveRequest(0, ConvergenceTimeout)
 				var maxAge time.Duration
 				s.addFilter(MatchKinds(protocol.KindProposal), func(envelope Envelope, _ func()) bool {

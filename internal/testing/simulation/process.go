@@ -100,6 +100,7 @@ func (p *process) start() {
 	// The clock begins near zero, as a process clock does, or at an arbitrary machine uptime.
 	uptime := s.drawLatency(Latency{1, chooseOne(s.random, 10*time.Millisecond, time.Hour)})
 	started := &instance{statusRuns: map[*process]statusRun{}, simulation: s, process: p, application: &hashApplication{genesis: s.genesis, isIncremental: s.config.HasIncrementalSnapshots}, clockOffset: uptime - s.Now()}
+	started.application.needsPreciseTime = s.config.NeedsPreciseTime
 	p.instance = started
 	started.runMeteredWork(started.openNode, started.startNode)
 }

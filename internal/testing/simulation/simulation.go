@@ -63,6 +63,8 @@ type Config struct {
 	StateChunkCount, StateChunkSize int
 	// HasIncrementalSnapshots makes the application track its writes, as the ledger does.
 	HasIncrementalSnapshots bool
+	// NeedsPreciseTime is the application's result of application.PreciseTimeUser.
+	NeedsPreciseTime bool
 	// WallClockErrors holds the initial offset of some wall clocks from the true time, by address.
 	WallClockErrors map[protocol.MemberID]time.Duration
 	// DurabilityCheckRate is the fraction of votes and claims for which a copy of the sender's disk is
