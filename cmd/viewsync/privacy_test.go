@@ -128,3 +128,30 @@ func TestPartiesReadDetailsAfterRotationsAndARestore(t *testing.T) {
 	otherName := "submit " + writeTemporaryFile(t, strings.Replace(formatPrivateMessage("p"), "ACME", "Other", 1))
 	requireContains(t, runViewsync(t, c.getArguments(0, otherName)...).stdout, "p,rejected,duplicate_id")
 }
+
+func TestKeysFromAVoteReadEarlierDetailsOnlyAfterAHandover(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	submission := c.getArguments(0, "submit "+writeTemporaryFile(t, formatPrivateMessage("p")))
+	requireContains(t, runViewsync(t, submission...).stdout, "p,settled,")
+	earlierKey, err := os.ReadFile(c.getPath(0, config.GatewayKeyFileName))
+	require.NoError(t, err)
+	backupPath := filepath.Join(t.TempDir(), config.GatewayKeyFileName)
+	require.NoError(t, os.WriteFile(backupPath, earlierKey, 0o600))
+
+	c.Kill(0)
+	require.NoError(t, os.RemoveAll(c.getPath(0)))
+	c.runCommand(0, fmt.Sprint("setup keys --name member-0 --host 127.0.0.1 --base-port ", reserveBasePort(t, 1)))
+	c.decideProposal("keys 0 "+c.getPath(0, config.DescriptorFileName), 1, 2, 3)
+	c.runCommand(0, fmt.Sprintf("setup join --cluster %s/cluster.toml --fingerprint %s", c.Directory, c.Config.Fingerprint))
+	require.NoError(t, c.Start(0))
+	requireContains(t, runViewsync(t, submission...).stdout, "p,unknown,unreadable_envelope")
+	requireContains(t, c.runCommand(0, "statement --date current"), ",sealed\n")
+	requireContains(t, c.runCommand(1, "statement --date current"), privateTexts...)
+
+	requireFailure(t, "not_authorized", c.getArguments(2, "keys hand-over "+backupPath)...)
+	c.runCommand(0, "keys hand-over "+backupPath)
+	requireContains(t, c.runCommand(0, "statement --date current"), privateTexts...)
+	require.WaitUntil(t, testTimeout, "the running gateway finds the handover", func() bool {
+		return strings.Contains(runViewsync(t, submission...).stdout, "p,settled,")
+	})
+}

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/envelope"
@@ -156,4 +159,24 @@ func (c *scriptedCluster) listKeyrings() (keyrings []payment.Opener) {
 		}))
 	}
 	return keyrings
+}
+
+func TestGatewayLearnsOfAMovedBankCodeBeforeItPays(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.assignBankCode(germanBankCode, "2")
+	payer, payee, submitted := cluster.startPayer(), cluster.startGateway(1), newPrivatePayment("unknown")
+	submitted.Creditor = germanIBAN
+	payer.requireOutcomes("unknown_account", submitted)
+	cluster.assignBankCode(germanBankCode, "1")
+	require.WaitUntil(t, time.Minute, "the payer encrypts for the new owner", func() bool {
+		submitted.ID = fmt.Sprint("probe-", cluster.chain.GetLastSequence())
+		payer.requireOutcomes("unknown_account", submitted)
+		time.Sleep(50 * time.Millisecond)
+		return slices.ContainsFunc(payee.listPayments(), func(ordered *api.OrderedPayment) bool { return ordered.Envelope == "" })
+	})
+	callEndpoint[api.Account](payee, http.MethodPost, "/v1/accounts", api.AccountRequest{Account: germanIBAN}, http.StatusCreated)
+	submitted.ID = "p"
+	payer.requireSettled(submitted)
+	require.Equal(t, payer.getStatus().ClaimCount, 1)
+	require.Equal(t, cluster.ownerQueryCount.Load(), 0)
 }

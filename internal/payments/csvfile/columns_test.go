@@ -72,3 +72,14 @@ func TestIDIsTrimmedAndNeverRewrittenOtherwise(t *testing.T) {
 		requireErrorPrefix(t, row.IDError, fmt.Sprintf("line 2: id %+q", paymentID))
 	}
 }
+
+func TestDetailColumnsAreReadUnlessIgnored(t *testing.T) {
+	text := formatWithColumns("Debtor Name,creditor_address,Creditor BIC,purpose_code", `Jürgen,"Rue 2, Paris",PSSTFRPP,SALA`)
+	options := euroOptions
+	options.IgnoredColumns = []string{"purpose_code"}
+	actual, err := collectPayments(text, options)
+	require.NoError(t, err)
+	require.Equal(t, actual[0].Details, payment.Details{DebtorName: "Jürgen", CreditorAddress: "Rue 2, Paris", CreditorBIC: "PSSTFRPP"})
+	_, err = collectPayments(formatWithColumns("debtor_bic", "bank"), euroOptions)
+	requireErrorPrefix(t, err, "line 2: debtor_bic is not a BIC")
+}

@@ -128,7 +128,7 @@ func (h *history) appendTransfers(member int, transfers ...payment.Transfer) {
 	h.lastNumber[member]++
 	request := &protocol.Request{Kind: protocol.RequestExecute, Number: h.lastNumber[member], Acknowledged: h.lastNumber[member] - 1}
 	for _, transfer := range transfers {
-		instruction, err := payment.AppendTransfer(nil, transfer)
+		instruction, err := payment.AppendUnsealedTransfer(nil, transfer)
 		require.NoError(h.t, err)
 		request.Payload = protocol.AppendItem(request.Payload, instruction)
 		request.InstructionCount++

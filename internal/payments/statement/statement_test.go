@@ -176,6 +176,34 @@ func TestCamt053KeepsTextThatXMLCannotRepresent(t *testing.T) {
 	isoschema.ValidateDocument(t, "camt.053.001.08", text)
 }
 
+func TestCamt053KeepsTheLongestDetailsWhole(t *testing.T) {
+	h := newHistory(t)
+	paid := newTransfer("p", 0, 1, 1)
+	paid.Details = payment.Details{
+		DebtorName: strings.Repeat("é", payment.MaxNameLength), DebtorAddress: strings.Repeat("a", payment.MaxAddressLength), DebtorBIC: "COBADEFFXXX",
+		CreditorAddress: strings.Repeat("é<", maxISOAddressLength/2), CreditorBIC: "PSSTFRPP", PurposeCode: "SALA",
+	}
+	h.appendTransfers(0, paid)
+	text := h.readStatement(1, firstDate, FormatCamt053)
+	var document struct {
+		Details struct {
+			DebtorName    string   `xml:"RltdPties>Dbtr>Pty>Nm"`
+			DebtorAddress string   `xml:"SplmtryData>Envlp>EscapedText"`
+			CreditorLines []string `xml:"RltdPties>Cdtr>Pty>PstlAdr>AdrLine"`
+			DebtorBIC     string   `xml:"RltdAgts>DbtrAgt>FinInstnId>BICFI"`
+			CreditorBIC   string   `xml:"RltdAgts>CdtrAgt>FinInstnId>BICFI"`
+			PurposeCode   string   `xml:"Purp>Cd"`
+		} `xml:"BkToCstmrStmt>Stmt>Ntry>NtryDtls>TxDtls"`
+	}
+	require.NoError(t, xml.Unmarshal([]byte(text), &document))
+	actual := document.Details
+	require.Equal(t, payment.Details{
+		DebtorName: actual.DebtorName, DebtorAddress: actual.DebtorAddress, DebtorBIC: actual.DebtorBIC,
+		CreditorAddress: strings.Join(actual.CreditorLines, ""), CreditorBIC: actual.CreditorBIC, PurposeCode: actual.PurposeCode,
+	}, paid.Details)
+	isoschema.ValidateDocument(t, "camt.053.001.08", text)
+}
+
 func TestStatementEndsOnlyIfItsEntriesLeadToTheClosingBalance(t *testing.T) {
 	writeWithoutEntries := func(format Format, day payment.MemberDay) (string, error) {
 		var output strings.Builder
