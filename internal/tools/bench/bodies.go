@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"slices"
+
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/payment"
@@ -9,6 +11,8 @@ import (
 // appendRequestBody appends the JSON of one api.Payment, or of an api.Batch of several. It writes only the fields that
 // a paymentSource sets, and date.
 func appendRequestBody(body []byte, transfers []payment.Transfer, currency payment.Currency, date payment.Date) []byte {
+	const typicalPaymentSize = 256
+	body = slices.Grow(body, typicalPaymentSize*len(transfers))
 	isBatch := len(transfers) > 1
 	if isBatch {
 		body = append(body, `{"payments":[`...)

@@ -89,6 +89,7 @@ func (s *stream) sendRequest(r *recorder, dueTime time.Time, onDone func()) erro
 	s.pendingCount.Add(1)
 	finish := func(a answer) {
 		defer s.pendingCount.Add(-1)
+		transferLists.Put(&transfers)
 		record.Session, record.Number, record.Digest = a.id.Session, a.id.Number, a.id.Digest
 		record.Instructions = a.instructions
 		if a.id != (client.RequestID{}) {
