@@ -10,6 +10,9 @@ import (
 const (
 	// turnWeight is what each lane may add to a block before the next lane's turn.
 	turnWeight = 64 << 10
+	// A lane whose batch exceeds its turn skips later turns for the excess, but for at most 1/debtsPerTimeout of a base
+	// timeout, after which voters would count the wait against the leader.
+	debtsPerTimeout = 4
 	// awaitTimeouts is the first period, in base timeouts, for which a lane is awaited.
 	awaitTimeouts = 4
 )
@@ -21,9 +24,8 @@ type Selector struct {
 	// proposed is the position of each lane after the last proposal; nil until the chain is known.
 	proposed protocol.Lanes
 	lanes    []leaderLane
-	// nextOrigin rotates, so that full blocks serve every lane in turn. It has added selectedWeight in this turn.
-	nextOrigin     int
-	selectedWeight int
+	// nextOrigin rotates, so that full blocks serve every lane in turn.
+	nextOrigin int
 	// isLate is set while a deadline leaves no time for voters to fetch a batch.
 	isLate bool
 }
@@ -32,6 +34,8 @@ type leaderLane struct {
 	// reportedAt holds when each voter last lacked a proposed batch; nil if none has.
 	reportedAt []time.Duration
 	awaited    peers.Backoff
+	// usedWeight is what the lane has added to blocks and its turns have yet to cover.
+	usedWeight int
 }
 
 // NewSelector returns the selector of a view that this replica leads.
@@ -48,7 +52,12 @@ func (s *Selector) StartSelecting(lanes protocol.Lanes) { s.proposed = lanes }
 // SetLate says whether a pending commit is late.
 func (s *Selector) SetLate(isLate bool) { s.isLate = isLate }
 
-func (s *Selector) endTurn() { s.nextOrigin, s.selectedWeight = (s.nextOrigin+1)%len(s.lanes), 0 }
+func (s *Selector) endTurn() {
+	lane := &s.lanes[s.nextOrigin]
+	maxDebt := s.held.timing.GetWeightPerBaseTimeout() / debtsPerTimeout / s.held.committee.VoterCount()
+	lane.usedWeight = min(max(lane.usedWeight-turnWeight, 0), maxDebt)
+	s.nextOrigin = (s.nextOrigin + 1) % len(s.lanes)
+}
 
 // SelectBatches takes the batches for the next block, from each lane in turn, until they weigh
 // targetWeight, which the last one may exceed.
@@ -63,10 +72,14 @@ func (s *Selector) SelectBatches(targetWeight int) []protocol.BatchRef {
 			continue
 		}
 		idleCount = 0
-		s.proposed[s.nextOrigin] = item.Position
-		selected = append(selected, item.BatchRef)
-		weight += int(item.Weight)
-		if s.selectedWeight += int(item.Weight); s.selectedWeight >= turnWeight {
+		lane := &s.lanes[s.nextOrigin]
+		if lane.usedWeight < turnWeight {
+			s.proposed[s.nextOrigin] = item.Position
+			selected = append(selected, item.BatchRef)
+			weight += int(item.Weight)
+			lane.usedWeight += int(item.Weight)
+		}
+		if lane.usedWeight >= turnWeight {
 			s.endTurn()
 		}
 	}

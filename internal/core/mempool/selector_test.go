@@ -80,3 +80,32 @@ func TestAbsentVotersCountAsReportsOfALateBatch(t *testing.T) {
 		require.Equal(t, slices.Equal(selector.ListAwaitedLanes(), expectedLanes), true)
 	}
 }
+
+func TestLargeBatchesGainNoLargerShareOfABusyCluster(t *testing.T) {
+	const size, floodCount = 31, 10
+	for recentWeight, expectedPercent := range map[int]int{0: 79, 64 << 20: 32} {
+		held := NewAvailability(newTestLanes(&manualClock{now: time.Second}, size))
+		held.timing.RecordCommit(recentWeight)
+		for origin := range protocol.MemberID(size) {
+			weight := uint32(turnWeight)
+			if origin < floodCount {
+				weight = protocol.MaxBatchWeight
+			}
+			for number := range uint64(16) {
+				location := protocol.LanePosition{Origin: origin, Position: protocol.Position{Incarnation: 1, Number: number + 1}}
+				held.lanes[origin].insert(&Item{Batch: &protocol.Batch{BatchRef: protocol.BatchRef{LanePosition: location, Weight: weight}}, verification: verified, isAvailable: true})
+			}
+		}
+		selector := NewSelector(held)
+		selector.StartSelecting(make(protocol.Lanes, size))
+		var floodWeight, totalWeight int
+		for selector.proposed[size-1].Number < 16 {
+			ref := selector.SelectBatches(1)[0]
+			totalWeight += int(ref.Weight)
+			if ref.Origin < floodCount {
+				floodWeight += int(ref.Weight)
+			}
+		}
+		require.Equal(t, 100*floodWeight/totalWeight, expectedPercent)
+	}
+}
