@@ -137,11 +137,13 @@ func (r *runner) probeCluster(ctx context.Context, cluster *localcluster.Cluster
 	longestLag := make(chan time.Duration)
 	go func() { longestLag <- measureLongestLag(loadContext, cluster) }()
 	var profiler errgroup.Group
-	if r.build.ProfileDirectory != "" {
-		outputDirectory := filepath.Join(r.build.ProfileDirectory, strconv.Itoa(len(r.result.Probes)))
-		profiler.Go(func() error { return writeProfiles(ctx, cluster.Config, duration, outputDirectory) })
+	startProfiler := func() {
+		if r.build.ProfileDirectory != "" {
+			outputDirectory := filepath.Join(r.build.ProfileDirectory, strconv.Itoa(len(r.result.Probes)))
+			profiler.Go(func() error { return writeProfiles(ctx, cluster.Config, duration, outputDirectory) })
+		}
 	}
-	err := errors.Join(probe.offerLoad(ctx, cluster, duration), profiler.Wait())
+	err := errors.Join(probe.offerLoad(ctx, cluster, duration, startProfiler), profiler.Wait())
 	endLoad()
 	probe.LongestLagSeconds = (<-longestLag).Seconds()
 	if err != nil {
@@ -175,8 +177,9 @@ func measureLongestLag(ctx context.Context, cluster *localcluster.Cluster) (long
 	return longestLag
 }
 
-// offerLoad runs the load generator in this process and measures the resources that the load takes.
-func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration) error {
+// offerLoad runs the load generator in this process and measures the resources that the load takes. It calls
+// onStart once the sessions and connections are open.
+func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, duration time.Duration, onStart func()) error {
 	var processIDs []int
 	for _, id := range cluster.ListIDs() {
 		processIDs = append(processIDs, cluster.GetPID(id))
@@ -219,6 +222,7 @@ func (p *Probe) offerLoad(ctx context.Context, cluster *localcluster.Cluster, du
 	}
 	replicasBefore, replicasErr := readUsage(processIDs...)
 	generatorBefore, generatorErr := readUsage(os.Getpid())
+	onStart()
 	offerStart := time.Now()
 	offerErr := generator.Offer(ctx, bench.Load{Rate: p.Rate, Duration: duration})
 	p.SavedDuringOffer = float64(liveSavedCount.Load()) / time.Since(offerStart).Seconds()
