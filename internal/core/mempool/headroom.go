@@ -25,6 +25,10 @@ const (
 	rateRetention = 0.9
 	// limitedTimeouts is the age at which an unlimited rate must be measured again.
 	limitedTimeouts = 20
+	// At peers.MinSustainedShare the lag is probably false, so that age is only pinnedTimeouts, or 0 if the last measurement
+	// exceeded the one before it by risingFactor. A liar could otherwise hold a load at the rate of its first moments.
+	pinnedTimeouts = 8
+	risingFactor   = 1.1
 	// meanTimeouts is the time constant of a lane's mean rate. It spans a stall by faulty leaders and the burst after it.
 	meanTimeouts = 10
 	// peakBytesPerSecond is a mean rate that the standard load does not reach even with such a burst.
@@ -52,6 +56,9 @@ type headroom struct {
 	// unlimitedAt. It is 0 if the load was light.
 	unlimitedRate float64
 	unlimitedAt   time.Duration
+	// unlimitedTotalRate is the cluster's rate in that period. isRising compares it with the one before it.
+	unlimitedTotalRate float64
+	isRising           bool
 	// bytesPerSecond is the limit, or 0. paidUntil is when it covers what has been admitted.
 	bytesPerSecond float64
 	paidUntil      time.Duration
@@ -117,9 +124,7 @@ func (h *headroom) updateLimit(share float64) {
 	if h.runtime.Now()-h.measuredAt >= h.committee.BaseTimeout {
 		h.endPeriod(share)
 	}
-	// The limit ends with a period, so that one period without it suffices.
-	isRateOutdated := h.measuredAt-h.unlimitedAt >= limitedTimeouts*h.committee.BaseTimeout
-	if share == 1 || !h.isLoadHeavy() || isRateOutdated && share >= peers.MinSustainedShare {
+	if share == 1 || !h.isLoadHeavy() || h.isRateOutdated(share) {
 		h.bytesPerSecond = 0
 		return
 	}
@@ -128,6 +133,15 @@ func (h *headroom) updateLimit(share float64) {
 	}
 	h.lowestShare = min(h.lowestShare, share)
 	h.bytesPerSecond = max(h.fairShare, share*h.unlimitedRate)
+}
+
+// isRateOutdated changes only with a period or with share, so that one period without a limit suffices.
+func (h *headroom) isRateOutdated(share float64) bool {
+	age := h.measuredAt - h.unlimitedAt
+	if share == peers.MinSustainedShare {
+		return h.isRising || age >= pinnedTimeouts*h.committee.BaseTimeout
+	}
+	return share > peers.MinSustainedShare && age >= limitedTimeouts*h.committee.BaseTimeout
 }
 
 // endPeriod updates the rates with the bytes committed since measuredAt.
@@ -149,6 +163,8 @@ func (h *headroom) endPeriod(share float64) {
 			h.unlimitedRate = max(ownRate, retainedRate, totalRate/float64(2*h.committee.VoterCount()))
 		}
 		h.isPeakProven = h.getProvenRate() > peakBytesPerSecond
+		h.isRising = totalRate > risingFactor*h.unlimitedTotalRate
+		h.unlimitedTotalRate = totalRate
 		h.unlimitedAt = now
 	}
 	h.fairShare = h.computeFairShare()

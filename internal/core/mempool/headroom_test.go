@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -189,5 +190,21 @@ func TestLateRejoinLimitsAPeakInAnyDistribution(t *testing.T) {
 		if total < 0.9*rejoinBytesPerSecond || total > 1.2*rejoinBytesPerSecond {
 			t.Errorf("%s: the cluster admitted %.0f bytes per second, expected about %d", name, total, rejoinBytesPerSecond)
 		}
+	}
+}
+
+func TestFalseLagCannotHoldARisingLoad(t *testing.T) {
+	const ticksPerSecond, rampTickCount, tickCount, peakRate = 50, 100, 500, 80 << 20
+	clock := &manualClock{now: time.Second}
+	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(4), 0)
+	for tick := range tickCount {
+		clock.now += time.Second / ticksPerSecond
+		h.updateLimit(peers.MinSustainedShare)
+		offeredRate := peakRate * min(float64(tick)/rampTickCount, 1)
+		rate := min(offeredRate, cmp.Or(h.bytesPerSecond, offeredRate))
+		if rate < 0.6*offeredRate {
+			t.Fatalf("tick %d admitted %.0f bytes per second, expected at least 60%% of %.0f", tick, rate, offeredRate)
+		}
+		h.recordCommit(&protocol.BatchRef{Size: uint32(rate / ticksPerSecond)})
 	}
 }
