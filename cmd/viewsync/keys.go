@@ -9,6 +9,10 @@ import (
 	"mirova.example/viewsync/internal/config"
 )
 
+// missingGatewayKeyWarning is no error, because a rotation also replaces a key that is lost.
+const missingGatewayKeyWarning = "Warning: %s lacks the current gateway.key, which opens the references and details of earlier payments. " +
+	"Keep a copy of that file from the gateway's host, and run \"viewsync keys hand-over\" with it after the rotation.\n"
+
 func newKeysCommand() *cobra.Command {
 	var onlyPrepares bool
 	rotate := newMemberCommand(&cobra.Command{
@@ -21,6 +25,9 @@ force when it began. Afterwards, back up everything in DIR except data/.`,
 		Example: "  viewsync keys rotate --dir /var/lib/viewsync",
 		Args:    cobra.NoArgs,
 	}, func(run *memberRun, _ []string) error {
+		if run.LacksKeyToHandOver() {
+			fmt.Fprintf(run.command.ErrOrStderr(), missingGatewayKeyWarning, run.path)
+		}
 		if onlyPrepares {
 			if err := run.callCluster(run.PrepareKeys); err != nil {
 				return err

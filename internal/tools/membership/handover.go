@@ -40,6 +40,9 @@ func (m *Member) HandOverKey(ctx context.Context, earlier ed25519.PrivateKey) er
 		return fmt.Errorf("%w: %s lacks the member's current gateway key", errHandoverRefused, m.directory.Path)
 	case current.Equal(earlier):
 		return nil
+	case int(key) < len(committee.ClientKeys) && !committee.ClientKeys[key].IsRetired:
+		// The X25519 form of a key is its signing scalar, so a handover of client.key would let a gateway vote.
+		return fmt.Errorf("%w: it is in force, expected a retired gateway key", errHandoverRefused)
 	}
 	connection, err := m.openGatewayClient(current)
 	if err != nil {
@@ -83,6 +86,13 @@ func (m *Member) findKeyNumber(key ed25519.PrivateKey) (_ payment.KeyNumber, exi
 		}
 	}
 	return 0, false
+}
+
+// LacksKeyToHandOver reports whether a rotation would retire a gateway key that opens envelopes, and that is not in the directory.
+func (m *Member) LacksKeyToHandOver() bool {
+	_, currencyError := paymentconfig.GetCurrency(m.directory.Cluster)
+	hasEnvelopes := currencyError == nil && m.GetEpochs().Latest().Version >= payment.CompactVersion
+	return hasEnvelopes && m.directory.FindKey(m.getOwnKeys().GatewayKey) == nil
 }
 
 // handOverInstalledKey precedes the replacement of gateway.key. A refusal must not keep a leaked key from being rotated, and
