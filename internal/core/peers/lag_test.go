@@ -50,10 +50,10 @@ func (m *lagModel) reportProgress(voter protocol.MemberID, executed float64) {
 }
 
 func TestClusterSettlesAtTheRateOfItsSlowestVoter(t *testing.T) {
-	// The load starts at once at twice the lowest speed, so the lag overshoots in the first seconds.
-	const tickCount, settlingTickCount = 1500, 150
+	const tickCount = 1500
 	for _, slowVoter := range []protocol.MemberID{0, 1} {
-		for _, speed := range []float64{0.5, 0.7, 0.85, 1} {
+		// The load starts at once, so at half its speed the lag overshoots in the first seconds.
+		for speed, settlingTickCount := range map[float64]int{0.5: 150, 0.7: 0, 0.85: 0, 1: 0} {
 			model := newLagModel(4)
 			var executed, longestLagMs float64
 			for tick := range tickCount {
