@@ -77,6 +77,19 @@ func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
 	t.Errorf("none of %d transfers moved to a target that both late peers served", seedCount)
 }
 
+// After so short an outage about every second transfer moves, so this test also fails if moves become rare.
+func TestManyLongTransfersMoveToPeersThatReconnectSoon(t *testing.T) {
+	const seedCount, expectedCount = 16, 3
+	t.Parallel()
+	movedCount := 0
+	for seed := uint64(0); seed < seedCount && movedCount < expectedCount; seed++ {
+		if count, hasMoved := countServingLatePeers(t, seed, 50*time.Millisecond); hasMoved && count == 2 {
+			movedCount++
+		}
+	}
+	require.Equal(t, movedCount, expectedCount)
+}
+
 func TestAbsentPeersDoNotDelayALongTransfer(t *testing.T) {
 	runSchedule(t, longTransferConfig, func(s *Simulation) {
 		isolateDistantRejoiner(s, Route{ExtraDelay: distantDelay})
