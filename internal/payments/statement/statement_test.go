@@ -177,6 +177,7 @@ func TestCamt053KeepsTextThatXMLCannotRepresent(t *testing.T) {
 }
 
 func TestCamt053KeepsTheLongestDetailsWhole(t *testing.T) {
+	const maxISOAddressLength = 7 * 70
 	h := newHistory(t)
 	paid := newTransfer("p", 0, 1, 1)
 	paid.Details = payment.Details{
