@@ -1,6 +1,9 @@
 package payment
 
-import "strings"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 const (
 	minIBANSize = 15
@@ -34,10 +37,20 @@ var ibanFormats = map[string]ibanFormat{
 	"UA": {29, 0, 6}, "VA": {22, 0, 3}, "VG": {24, 0, 4}, "XK": {20, 0, 2}, "YE": {30, 0, 4},
 }
 
-// getIBANFormat gives a country outside the registry no fixed size and a bank code of four characters.
+// ibanFormatTable is ibanFormats by the two letters of a country, since a scan of all accounts spent a fifth of its time in the map.
+var ibanFormatTable = func() (table [26][26]ibanFormat) {
+	for country, format := range ibanFormats {
+		table[country[0]-'A'][country[1]-'A'] = format
+	}
+	return table
+}()
+
+// getIBANFormat takes two characters. It gives a country outside the registry no fixed size and a bank code of four characters.
 func getIBANFormat(country string) ibanFormat {
-	if format, exists := ibanFormats[country]; exists {
-		return format
+	if isLetter(country[0]) && isLetter(country[1]) {
+		if format := &ibanFormatTable[country[0]-'A'][country[1]-'A']; format.size != 0 {
+			return *format
+		}
 	}
 	return ibanFormat{bankCodeSize: 4}
 }
@@ -45,7 +58,7 @@ func getIBANFormat(country string) ibanFormat {
 // NormalizeAccountID returns the electronic form of an IBAN: upper case, without spaces. It returns
 // any other ID unchanged. An IBAN with wrong check digits is normalized too; see HasIBANFormat.
 func NormalizeAccountID(id string) string {
-	if !mayNeedNormalization([]byte(id)) {
+	if !mayNeedNormalization(id) {
 		return id
 	}
 	compact := make([]byte, 0, MaxAccountIDSize)
@@ -66,13 +79,37 @@ func NormalizeAccountID(id string) string {
 	return string(compact)
 }
 
-func mayNeedNormalization(id []byte) bool {
-	for _, character := range id {
-		if character <= ' ' || character >= 'a' {
-			return true
+// mayNeedNormalization reports whether id has a character outside '!' to '`'.
+func mayNeedNormalization(id string) bool {
+	var flags uint64
+	if len(id) < 8 {
+		for _, character := range []byte(id) {
+			flags |= findOtherCharacters(uint64(character)) & 0x80
 		}
+		return flags != 0
 	}
-	return false
+	for offset := 0; offset < len(id); offset += 8 {
+		flags |= findOtherCharacters(loadWord(id, min(offset, len(id)-8)))
+	}
+	return flags&(0x80*lowBits) != 0
+}
+
+// loadWord returns the eight characters at offset of text, little-endian.
+func loadWord(text string, offset int) uint64 {
+	return binary.LittleEndian.Uint64([]byte(text[offset : offset+8]))
+}
+
+// areDigits reports whether all characters of word are decimal digits.
+func areDigits(word uint64) bool {
+	word ^= '0' * lowBits
+	return (word|(word+(0x7f-9)*lowBits))&(0x80*lowBits) == 0
+}
+
+// parseEightDigits returns the number of a word that satisfies areDigits.
+func parseEightDigits(word uint64) uint64 {
+	word = word & (0x0f * lowBits) * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
+	word = word * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
+	return word * (10_000<<32 + 1) >> 32
 }
 
 // HasIBANFormat reports whether id is meant as an IBAN in electronic form: it is a valid one, or it
@@ -116,8 +153,17 @@ func IsValidBankCode(code string) bool {
 }
 
 func hasIBANSyntax(id string) bool {
-	return len(id) >= minIBANSize && len(id) <= MaxAccountIDSize &&
-		isLetter(id[0]) && isLetter(id[1]) && isDigit(id[2]) && isDigit(id[3]) && isAlphanumeric(id[bbanOffset:])
+	hasHead := len(id) >= minIBANSize && len(id) <= MaxAccountIDSize && isLetter(id[0]) && isLetter(id[1]) && isDigit(id[2]) && isDigit(id[3])
+	return hasHead && isAlphanumeric(id[bbanOffset:findDigitWords(id)])
+}
+
+// findDigitWords returns the offset of the whole words of digits with which the BBAN of iban ends.
+func findDigitWords(iban string) (offset int) {
+	offset = len(iban)
+	for offset >= bbanOffset+8 && areDigits(loadWord(iban, offset-8)) {
+		offset -= 8
+	}
+	return offset
 }
 
 func isLetter(character byte) bool { return character-'A' < 26 }
@@ -135,13 +181,19 @@ func isAlphanumeric[Text string | []byte](text Text) bool {
 
 // getIBANRemainder applies ISO 7064 MOD 97-10 to an ID that satisfies hasIBANSyntax.
 func getIBANRemainder(iban string) (remainder uint64) {
-	for _, part := range [...]string{iban[bbanOffset:], iban[:bbanOffset]} {
-		for _, character := range []byte(part) {
-			remainder = appendIBANCharacter(remainder, character)
-			if remainder >= 1e16 {
-				remainder %= 97
-			}
+	offset := findDigitWords(iban)
+	for _, character := range []byte(iban[bbanOffset:offset]) {
+		remainder = appendIBANCharacter(remainder, character)
+		if remainder >= 1e16 {
+			remainder %= 97
 		}
+	}
+	for ; offset < len(iban); offset += 8 {
+		remainder = remainder%97*1e8 + parseEightDigits(loadWord(iban, offset))
+	}
+	remainder %= 97
+	for _, character := range []byte(iban[:bbanOffset]) {
+		remainder = appendIBANCharacter(remainder, character)
 	}
 	return remainder % 97
 }
