@@ -78,7 +78,7 @@ func computeShortHash(domain string, data []byte) shortHash {
 }
 
 func newLiquidityRecord(agent int, transfer *payment.Instruction) *liquidityRecord {
-	content, _ := payment.AppendTransfer(nil, transfer.CopyTransfer()) // A decoded transfer is valid.
+	content, _ := payment.AppendTransfer(make([]byte, 0, 256), transfer.CopyTransfer()) // A decoded transfer is valid.
 	id := computeShortHash("id ", transfer.ID)
 	record := &liquidityRecord{Keys: [...]shortHash{id, id}, Content: computeShortHash("", content), Agent: uint16(agent), Date: transfer.Date}
 	if len(transfer.UETR) > 0 {

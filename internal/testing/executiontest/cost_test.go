@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxCostRatio bounds the execution time of any load over that of transfers of equal weight.
+	// maxCostRatio bounds the execution time of any load over that of transfers of equal weight under protocol version 4, both on one core.
 	maxCostRatio = 10
 	// quotaWeight is what one of 31 members may have in flight by default.
 	quotaWeight = 1 << 20
@@ -77,19 +77,13 @@ func newAgedDriver(b *testing.B, version protocol.Version) *driver {
 // BenchmarkCostPerWeight reports the time of each load as a multiple of that of transfers of equal weight. Each run
 // begins with a restart, so no cache is filled. Use -benchtime 5x.
 func BenchmarkCostPerWeight(b *testing.B) {
+	// The unit is fixed work, so that workers and cheaper transfers of later versions do not move the bound.
+	unitDriver := newAgedDriver(b, protocol.Version4)
+	measureUnit := newCostMeter(unitDriver)
 	for version := protocol.Version2; version <= protocol.MaxVersion; version++ {
 		b.Run(fmt.Sprint("version=", version), func(b *testing.B) {
 			d := newAgedDriver(b, version)
-			saved, start := d.saveSnapshot(), d.position
-			measureCost := func(measured load) (nanosecondsPerWeight float64) {
-				d.position = position{start.sequence, start.time, maps.Clone(start.lastNumbers)}
-				d.restartFrom(saved)
-				weight, execute := measured.prepare(d)
-				runtime.GC()
-				began := time.Now()
-				execute()
-				return float64(time.Since(began)) / float64(weight)
-			}
+			measureCost := newCostMeter(d)
 			var transferCosts []float64
 			loads := slices.Concat(listInstructionLoads(), listSessionLoads(), listGovernanceLoads(), listQueryLoads())
 			if version >= payment.AcceptanceVersion {
@@ -98,9 +92,10 @@ func BenchmarkCostPerWeight(b *testing.B) {
 			for _, measured := range loads {
 				b.Run(measured.name, func(b *testing.B) {
 					d.TB = b
+					unitDriver.TB = b
 					var costs []float64
 					for b.Loop() {
-						costs, transferCosts = append(costs, measureCost(measured)), append(transferCosts, measureCost(transferLoad))
+						costs, transferCosts = append(costs, measureCost(measured)), append(transferCosts, measureUnit(transferLoad))
 					}
 					ratio := getMedian(costs) / getMedian(transferCosts)
 					b.ReportMetric(0, "ns/op")
@@ -111,6 +106,21 @@ func BenchmarkCostPerWeight(b *testing.B) {
 				})
 			}
 		})
+	}
+}
+
+// newCostMeter returns a function that executes a load on one core, after a restart from the current state of d.
+func newCostMeter(d *driver) func(load) (nanosecondsPerWeight float64) {
+	saved, start := d.saveSnapshot(), d.position
+	return func(measured load) float64 {
+		d.position = position{start.sequence, start.time, maps.Clone(start.lastNumbers)}
+		d.restartFrom(saved)
+		weight, execute := measured.prepare(d)
+		runtime.GC()
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+		began := time.Now()
+		execute()
+		return float64(time.Since(began)) / float64(weight)
 	}
 }
 
