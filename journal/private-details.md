@@ -1,0 +1,66 @@
+# Private details
+
+## Problem
+
+Every member could export every other member's references (X1010), and a pacs.008 lost its names and addresses. [privacy.md](../docs/privacy.md) describes what was built.
+The budget was 15% more CPU time for the standard load, no further round trip for a typical payment, and no new key file.
+
+## Cost
+
+| Measure | Before | After |
+|---|---|---|
+| Mean instruction of the standard load, dated, 31 members; 92% have a reference | 80.3 bytes | 104.1 |
+| The same with a deadline, names of 18, addresses of 45 and BICs of 11 bytes | | 279.1 |
+| CPU time of four replicas with their gateways for one payment at 40,000/s, three alternating runs | 77.4, 76.1, 79.5 µs | 82.0, 81.6, 81.0 |
+| The same at 10,000/s, two runs | 120.9, 125.3 µs | 130.4, 136.2 |
+| p50 at 40,000/s, where the four shared cores were over 80% busy | 16.2, 11.4, 11.8 ms | 20.2, 14.4, 16.1 |
+| p50 at 10,000/s | 6.0, 6.6 ms | 6.5, 6.5 |
+| Sealing / decoding and opening a reference of 31 bytes (`BenchmarkEnvelope`) | | 1.1 / 1.2 µs |
+
+The runs compare afab19fe with its parent: `bench --gateways` for 15 s with 100 payments a call, 3 million realistic accounts, data on tmpfs, and user plus system time of the replica processes.
+So envelopes cost 5% at the standard rate and 8% at a quarter of it. **31 replicas were not run.** Two measurements were worthless: seven replicas saturated the cores, so both builds showed 91 µs,
+and the growth of a data directory shows only its preallocated segments.
+
+The instruction's 24 further bytes are 7.6 Mbit/s at 40,000/s. The scenario `link-60-mbit` signs its load directly, so I ran it with 4 replicas at 52,000/s, which has as many payload bytes.
+The capped replica rejoined in 1.4, 1.2 and 2.1 s. With 31 replicas, votes take about 11 Mbit/s of that link; by the formula of the sizing page, the promise then holds with nothing to spare.
+
+## Cipher
+
+| Option | Result |
+|---|---|
+| AES-GCM with a nonce and a separate commitment to the key | 63 bytes of overhead, too many for that link |
+| AES-CTR and a truncated HMAC | 29 bytes, 2.3 µs in a prototype, and no AEAD |
+| **ChaCha20-Poly1305, whose tag is hashed with the key and the header** | 28 bytes and 1.1 µs. A key for each payment costs no key schedule. The hash commits to the key, which a receipt needs |
+
+The price is a second pass at opening, because the cipher's own tag is not transmitted. The AEAD is that of `golang.org/x/crypto`; X25519 and HKDF are the standard library's.
+
+## Keys
+
+The first design listed a derived X25519 key for each member in the ledger. A payee that had not yet listed one still had to be paid, so it needed the X25519 form of the signing key anyway.
+Using only that form removed the list, an instruction and a migration. The same scalar then signs and agrees on keys, and a handover discloses it to the holder of the next key.
+A rotation hands over after the new key is in force and before the old file is replaced, so an interruption loses nothing.
+
+## Finding the payee
+
+| Option | Result |
+|---|---|
+| Ask for each creditor, with a cache | A round trip for most batches until 3 million accounts are cached |
+| Ask on the dispatcher, and cache by bank code (the draft d1ce7fe7) | One query stalls every payment of the member |
+| Read the local replica | A participant has none |
+| **Load all bank codes at the start, and ask only for the rest, while a group is checked** | No query for an IBAN under an assigned code. The cipher also leaves the dispatcher |
+
+A code is listed only if every account under it belongs to its member, since a wrong entry would disclose details, and would fail again after each reload. A seeded test compares the listing with the
+accounts under random votes. One flag says whether any other ID can be paid without naming its member, so a mistyped IBAN costs no query either.
+
+## A wrong key
+
+The draft sealed a refused row again and sent it after the rows that had followed it, which reordered a batch. Refusing all later rows until the gateway resumes would have needed a resend queue in the dispatcher.
+The ledger now **stops the paying session** instead. The gateway's next claim is an ordinary takeover, whose retries already keep the order, so the dispatcher gained three lines.
+The renewal of a claim may be in flight at that moment, so a stopped session cannot claim again. The price is that the rows before the refused one come back as `repeated`.
+
+## What else leaked or broke
+
+- A refusal record held a hash of the whole request, against which anybody could test a guessed reference or IBAN. It now covers only fields that no envelope can hold. Two rows with one ID that differ in nothing else share that digest.
+- A pacs.008 that was paid before version 5 lacks its parties, so its resend would have been `duplicate_id`. A record of the old layout is compared without details.
+- The draft replaced a record's instruction by its plaintext. The release of a reservation must repeat the signed bytes, so the plaintext has a field of its own.
+- The draft's timeout in the returns of a former member was a crash: the index of a predecessor had no keyring.
