@@ -19,15 +19,15 @@ that the **final outcome is signed by somebody other than the payer**. Everythin
 With the third option, one function rewrites a decision as its payer's transfer, and the readers are otherwise unchanged. The outbox, its proof and its rebuild are unchanged
 except for one key. The gateway keeps no state that matters: a reservation stays in the ledger until its outcome is in the payer's proven records, so a takeover or a lost disk only has to ask.
 
-It has two costs. A reserved payment takes about twice its bytes on the wire and in the log. And the payer's response waits for three commits, not two.
+It has two costs. A reserved payment takes about twice its bytes on the wire and in the log. And a payment takes three commits, although its payer's response waits for only two.
 
 ## How the payer learns of a decision
 
 | Option | Cost | Verdict |
 |---|---|---|
 | Follow history | Every payer reads and verifies whole blocks | Only payees do, since they need the transfers |
-| **Poll one replica for decided positions, then order their outcome records** | A query every 5 ms while a call waits; one more commit | Built. The poll is only a hint. If the replica lies, the gateway releases and records at the deadline |
-| Respond from a query on which f+1 replicas agree, and record afterwards | Saves a commit less a round trip. A lookup could then say 202 after the response, so lookups would need the query too | Not built. It is the next step for the target of 300 ms |
+| Poll one replica for decided positions, then order their outcome records | A query every 5 ms while a call waits; one more commit | Built first. The poll is only a hint. If the replica lies, the gateway releases and records at the deadline |
+| **Also ask f+1 replicas for those outcomes, and respond with whichever comes first** | f+1 queries for each poll that finds a decision. After a takeover the outbox may lack a reported outcome, so a lookup of a reserved payment orders its record first | Built. It saves a commit less a round trip |
 
 A sweep once a second, at every gateway, ends what no call waits for. It trusts one replica's list, so a faulty replica that a gateway prefers can delay an abandoned reservation, but never an outcome that a caller asks for.
 
@@ -48,6 +48,16 @@ On four shared cores of an AMD EPYC at a load average of 35 to 45.
 | Execution, ms for a quota of 1 MiB: transfers / reservations / decisions / outcome records, in a scattered order | 2.6 / 9 / 20–25 / 19–21 |
 | 31 members with full limits: snapshot bytes / pause of a capture / restore with 3 million accounts | 62 MB / 77 ms / 0.65 s |
 
+Four replicas with 20 ms round trips, also between a gateway and its own replica; 500 single payments a second for 6 s:
+
+| Load | p50, ms | p99, ms |
+|---|---|---|
+| Standard, one run | 76 | 88 |
+| Instant, response after the outcome record, two runs | 299, 315 | 371, 393 |
+| Instant, response after the query, two runs | 247, 248 | 311, 312 |
+
+The target, a p99 of 300 ms at 40,000 a second on 31 machines, is not measured. There the poll and the payee's read of a block would go to a replica on the same host.
+
 | Change to the lists of reservations | Effect |
 |---|---|
 | First version: one slice of entries of 112 bytes | Decisions cost 12 times as much as transfers, outcome records 11; restore 1.0 s |
@@ -58,5 +68,5 @@ On four shared cores of an AMD EPYC at a load average of 35 to 45.
 ## Tests
 
 The checker's ledger has a second implementation that leaves reserved amounts in the balance, and both agree on 200 random histories with departures. The
-[instant run](../docs/client-record.md#instant-payments) found no violation in the product in nine runs of 6 to 20 s. Its first failures were its own: it read a lookup's missing
+[instant run](../docs/client-record.md#instant-payments) found no violation in the product in twelve runs of 6 to 20 s, three of them with key rotations and settlement accounts. Its first failures were its own: it read a lookup's missing
 `repeated` as false, and did not allow `future_date` for yesterday's date, which a halt can cause when a day lasts a second.

@@ -2,8 +2,11 @@ package payment_test
 
 import (
 	"bytes"
+	"math"
+	"slices"
 	"testing"
 
+	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -49,6 +52,27 @@ func TestLongResultWithoutATrailerBeginsNoGroup(t *testing.T) {
 		require.Equal(t, recordCount, 0)
 		recordCount, _ = payment.DecodeGroupTrailer(payment.AppendGroupTrailer(encoded, 9, make([]byte, 33)))
 		require.Equal(t, recordCount, 9)
+	}
+}
+
+func TestOutcomeQueryAndItsResponseRoundTrip(t *testing.T) {
+	reservations := slices.Repeat([]payment.Position{{Sequence: math.MaxUint64, Index: math.MaxUint32}}, payment.MaxOutcomeQueryCount)
+	query := payment.AppendOutcomeQuery(nil, reservations)
+	require.Equal(t, len(query) <= clientapi.MaxQuerySize, true)
+	decoded, isValid := payment.DecodeOutcomeQuery(query)
+	require.Equal(t, isValid && slices.Equal(decoded, reservations), true)
+	_, isValid = payment.DecodeOutcomeQuery(append(query, 1, 0))
+	require.Equal(t, isValid, false)
+
+	expected := payment.Result{Reason: payment.ReasonExpired, CreditorMember: 3}
+	expected.Decided.Execution.Sequence = 7
+	response := payment.AppendQueriedOutcome(payment.AppendQueriedOutcome(nil, payment.Result{Reason: payment.ReasonUndecided}), expected)
+	results, err := payment.DecodeQueriedOutcomes(response, 2)
+	require.NoError(t, err)
+	require.Equal(t, results[1], expected)
+	for size := range response {
+		_, err := payment.DecodeQueriedOutcomes(response[:size], 2)
+		require.ErrorIs(t, err, payment.ErrMalformed)
 	}
 }
 

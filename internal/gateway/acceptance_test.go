@@ -238,6 +238,33 @@ func TestWaitingPaymentDelaysNoOtherAndContinuesAfterATakeover(t *testing.T) {
 	requireSameOutcome(t, waitForOutcome(), settlement, true)
 }
 
+func TestReportedOutcomeStaysFinalBeforeItIsRecorded(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer, submitted := cluster.startManualPayee(), cluster.startPayer(), newInstantPayment("p", longDeadline)
+	cluster.setScript(func(request *protocol.Request) delivery {
+		if hasInstruction(request, payment.KindRecordOutcome) {
+			return withhold
+		}
+		return executeAndReply
+	})
+	waitForOutcome := payer.startPayment(api.NewPaymentRequest, submitted)
+	rejection := payee.decidePayment(payee.waitForReservation("p"), false, "AC04")
+	requireSameOutcome(t, waitForOutcome(), rejection, false)
+	requireSameOutcome(t, payer.submitPayment(submitted, http.StatusOK), rejection, true)
+	lookUp := func(path string) api.Outcome {
+		found := callEndpoint[api.OrderedPayment](payer, http.MethodGet, path, nil, http.StatusOK)
+		return found.GetRepeatOutcome()
+	}
+	requireSameOutcome(t, lookUp("/v1/payments/p?fence=false"), rejection, true)
+
+	// The next gateway can learn the outcome only from an ordered result.
+	payer.stop()
+	cluster.setScript(nil)
+	cluster.hasStaleQueries.Store(true)
+	payer = cluster.startGateway(0)
+	requireSameOutcome(t, lookUp("/v1/payments/p"), rejection, true)
+}
+
 func TestPaymentsClientDecidesABatch(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payeeGateway := cluster.startManualPayee()

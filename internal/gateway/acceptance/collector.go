@@ -35,7 +35,7 @@ type collector struct {
 	unchecked []*waiter
 }
 
-// waiter is a reserved payment. It stays after its calls have ended, so that it is released in time.
+// waiter is a reserved payment. It stays after its calls have ended until its outcome is recorded, so that it is released in time.
 type waiter struct {
 	reserved *outgoingindex.Record
 	deadline payment.Deadline
@@ -44,6 +44,8 @@ type waiter struct {
 	// isFirstReport means that its outcome is due to one call as dispatch.StateExecuted.
 	isFirstReport bool
 	subscribers   []subscriber
+	// final is set if a query has found the outcome before it is recorded.
+	final *outgoingindex.Record
 }
 
 // subscriber is the outcome at index of one call of WaitForEach. The capacity of notifications suffices for all of that call.
@@ -136,6 +138,9 @@ func (c *collector) addSubscribers(outcomes []dispatch.Outcome, notifications ch
 		current.isFirstReport = current.isFirstReport || outcomes[index].State == dispatch.StateExecuted
 		current.subscribers = append(current.subscribers, subscriber{notifications, index})
 		subscribed[index] = current
+		if current.final != nil {
+			current.notifySubscribers(current.final)
+		}
 	}
 	wait.Notify(c.additions)
 	return subscribed
@@ -155,13 +160,20 @@ func (c *collector) finishWaiter(finished *waiter, final *outgoingindex.Record) 
 		return
 	}
 	delete(c.waiters, finished.reserved.GetPosition())
-	for index, current := range finished.subscribers {
+	finished.notifySubscribers(final)
+}
+
+// notifySubscribers also removes them. The caller holds the collector's mutex.
+func (w *waiter) notifySubscribers(final *outgoingindex.Record) {
+	for _, current := range w.subscribers {
 		outcome := dispatch.Outcome{State: dispatch.StateRepeated, Record: final}
-		if index == 0 && finished.isFirstReport {
+		if w.isFirstReport {
 			outcome.State = dispatch.StateExecuted
+			w.isFirstReport = false
 		}
 		current.notifications <- notification{current.index, outcome}
 	}
+	w.subscribers = nil
 }
 
 // run polls for decisions while there is a waiter. A replica that hides them delays an outcome only until its deadline.
@@ -225,9 +237,51 @@ func (c *collector) startRecords(ctx context.Context, decided []payment.Position
 		current.isOrdering = true
 		return false
 	})
-	if len(decided) > 0 {
-		go c.recordOutcomes(ctx, decided)
+	if len(decided) == 0 {
+		return
 	}
+	go func() {
+		queryContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go c.queryOutcomes(queryContext, decided[:min(len(decided), payment.MaxOutcomeQueryCount)])
+		_, _ = c.recordOutcomes(ctx, decided)
+	}()
+}
+
+// queryOutcomes spares the calls the commit of their outcome records. A decision that a correct replica has executed is final.
+func (c *collector) queryOutcomes(ctx context.Context, reservations []payment.Position) {
+	response, _ := c.config.Reader.QueryAgreedAnswer(ctx, payment.AppendOutcomeQuery(nil, reservations))
+	results, _ := payment.DecodeQueriedOutcomes(response, len(reservations)) // After a failure, the calls wait for the records.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range results {
+		if current := c.waiters[reservations[index]]; current != nil && results[index].Decided.Execution.Sequence != 0 {
+			current.final = outgoingindex.NewFinalRecord(current.reserved, &results[index], c.config.Member)
+			current.notifySubscribers(current.final)
+		}
+	}
+}
+
+// FindOutcome returns the final record of reserved, which term has returned, or else reserved. With isOrdered it finds every
+// outcome that any gateway has reported before, and otherwise those of term.
+func (s *Service) FindOutcome(ctx context.Context, term *dispatch.Term, reserved *outgoingindex.Record, isOrdered bool) (*outgoingindex.Record, error) {
+	c := s.getCollector(term)
+	c.mutex.Lock()
+	var final *outgoingindex.Record
+	if current := c.waiters[reserved.GetPosition()]; current != nil {
+		final = current.final
+	}
+	c.mutex.Unlock()
+	if final != nil {
+		return final, nil
+	}
+	if isOrdered {
+		if _, err := c.recordOutcomes(ctx, []payment.Position{reserved.GetPosition()}); err != nil {
+			return nil, err
+		}
+	}
+	err := term.ApplyOutcomes([]**outgoingindex.Record{&reserved})
+	return reserved, err
 }
 
 // startReleases releases the waiters whose deadlines are before now, and then records their outcomes.
@@ -248,13 +302,13 @@ func (c *collector) startReleases(ctx context.Context, now time.Time) {
 	}
 	go func() {
 		_, _ = c.submitDecisions(ctx, releases) // After a failure the record is refused, and the release is repeated.
-		c.recordOutcomes(ctx, positions)
+		_, _ = c.recordOutcomes(ctx, positions)
 	}()
 }
 
 // recordOutcomes returns the number of reservations whose outcomes it has recorded. It fails only once the term or ctx has ended.
-func (c *collector) recordOutcomes(ctx context.Context, reservations []payment.Position) (recordedCount int) {
-	results, _ := c.term.RecordOutcomes(ctx, reservations)
+func (c *collector) recordOutcomes(ctx context.Context, reservations []payment.Position) (recordedCount int, _ error) {
+	results, err := c.term.RecordOutcomes(ctx, reservations)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range results {
@@ -272,5 +326,5 @@ func (c *collector) recordOutcomes(ctx context.Context, reservations []payment.P
 			c.unchecked = append(c.unchecked, current)
 		}
 	}
-	return recordedCount
+	return recordedCount, err
 }

@@ -2,8 +2,8 @@
 // payer it records each outcome in the outbox, and wakes the calls that wait for it. For both it releases what is overdue.
 //
 // The ledger holds a reservation until its payer has recorded the outcome, so this package keeps nothing that a restart
-// could lose. Responses to its queries are hints from one replica: only ordered results and verified history become
-// outcomes. See journal/acceptance.md.
+// could lose. Responses from one replica are hints: only ordered results, verified history and responses on which f+1
+// replicas agree become outcomes. See journal/acceptance.md.
 package acceptance
 
 import (

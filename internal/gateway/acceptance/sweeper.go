@@ -79,7 +79,11 @@ func (s *sweeper) recordDecided(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the outcomes of reserved payments are not recorded: %w", err)
 		}
-		if route.Term == nil || s.getCollector(route.Term).recordOutcomes(ctx, page.Reservations) == 0 || page.IsLast {
+		if route.Term == nil {
+			return nil
+		}
+		recordedCount, _ := s.getCollector(route.Term).recordOutcomes(ctx, page.Reservations) // The next sweep has another term.
+		if recordedCount == 0 || page.IsLast {
 			return nil
 		}
 	}

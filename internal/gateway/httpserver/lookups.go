@@ -62,6 +62,9 @@ func (s *Server) findPayment(ctx context.Context, x *exchange, selected *lookup)
 		return dispatch.Outcome{}, err
 	}
 	found, err := term.Lookup(ctx, selected.subject, selected.isFencing && selected.violation == nil)
+	if err == nil && found.Record.IsReserved() {
+		found.Record, err = s.Acceptance.FindOutcome(ctx, term, found.Record, selected.isFencing)
+	}
 	if found.Record.IsReserved() {
 		found = dispatch.Outcome{State: dispatch.StatePending, PendingID: dispatch.DecodeTransfer(found.Record).ID}
 	}

@@ -99,21 +99,39 @@ func (ledger *Ledger) recordOutcome(request *application.Request, index int) {
 	var result payment.Result
 	result.Reason, _ = ledger.state.checkSessionAndDate(request, 0, true)
 	isDated := false
-	switch {
-	case result.Reason != payment.ReasonNone:
-	case reserved == nil:
-		result.Reason = payment.ReasonNotReserved
-	case !reserved.isDecided():
-		result.Reason = payment.ReasonUndecided
-	default:
+	if result.Reason == payment.ReasonNone {
+		result = describeOutcome(reserved)
+	}
+	if result.Decided.Execution.Sequence != 0 {
 		isDated = reserved.isDated
-		result.Reason = reserved.outcome.reason
-		result.CreditorMember = int(reserved.payee)
-		result.Decided = payment.Decided{Day: reserved.outcome.day, ReasonCode: reserved.outcome.reasonCode, Execution: reserved.outcome.execution}
 		own.decided.removeValue(reserved.getDecisionPosition())
 		own.outgoing.removeValue(position)
 	}
 	ledger.finishTransfer(request, &result, isDated)
+}
+
+// describeOutcome returns a result whose Decided is zero if reserved is nil or undecided.
+func describeOutcome(reserved *reservation) payment.Result {
+	switch {
+	case reserved == nil:
+		return payment.Result{Reason: payment.ReasonNotReserved}
+	case !reserved.isDecided():
+		return payment.Result{Reason: payment.ReasonUndecided}
+	}
+	outcome := &reserved.outcome
+	return payment.Result{
+		Reason: outcome.reason, CreditorMember: int(reserved.payee),
+		Decided: payment.Decided{Day: outcome.day, ReasonCode: outcome.reasonCode, Execution: outcome.execution},
+	}
+}
+
+// queryOutcomes returns the response to payment.AppendOutcomeQuery for member.
+func (t *reservationTable) queryOutcomes(member int, reservations []payment.Position) (response []byte) {
+	own := t.getMember(member)
+	for _, position := range reservations {
+		response = payment.AppendQueriedOutcome(response, describeOutcome(own.outgoing.findValue(position)))
+	}
+	return response
 }
 
 // endReservationsOfFormerMembers removes the outcomes that no payer is left to record, and releases the reservations

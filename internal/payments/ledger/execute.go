@@ -199,6 +199,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	if reservationQuery, isValid := payment.DecodeReservationQuery(query); isValid {
 		return ledger.state.reservations.queryReservations(caller.Member, reservationQuery), nil
 	}
+	if reservations, isValid := payment.DecodeOutcomeQuery(query); isValid {
+		return ledger.state.reservations.queryOutcomes(caller.Member, reservations), nil
+	}
 	if response := ledger.queryEnvelopes(caller.Member, instruction.Kind, query); response != nil {
 		return response, nil
 	}
