@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/testing/require"
@@ -154,4 +155,32 @@ func TestKeysFromAVoteReadEarlierDetailsOnlyAfterAHandover(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the running gateway finds the handover", func() bool {
 		return strings.Contains(runViewsync(t, submission...).stdout, "p,settled,")
 	})
+}
+
+// Only the gateway's host has gateway.key, so "keys rotate" cannot hand it over (W1760).
+func TestGatewayOnItsOwnHostHandsOverItsKey(t *testing.T) {
+	const nextKeyName = config.GatewayKeyFileName + config.NextKeySuffix
+	for _, isRunningDuringRotation := range []bool{true, false} {
+		t.Run(fmt.Sprint("running during the rotation: ", isRunningDuringRotation), func(t *testing.T) {
+			c := startGovernedCluster(t, 0)
+			requireContains(t, runViewsync(t, c.getArguments(0, "submit "+writeTemporaryFile(t, formatPrivateMessage("p")))...).stdout, "p,settled,")
+			remote := createGatewayDirectory(t, c.Cluster, 1)
+			require.NoError(t, c.Stop(1))
+			require.NoError(t, os.Remove(c.getPath(1, config.GatewayKeyFileName)))
+			c.runCommand(1, "keys rotate --prepare")
+			require.NoError(t, os.Link(c.getPath(1, nextKeyName), filepath.Join(remote.path, nextKeyName)))
+			if isRunningDuringRotation {
+				remote.start()
+			}
+			c.runCommand(1, "keys rotate")
+			if !isRunningDuringRotation {
+				remote.start()
+			}
+			require.NoError(t, c.Start(1))
+			c.waitForVoters(c.ListIDs()...)
+			require.WaitUntil(t, 20*time.Second, "the new key opens the payment", func() bool {
+				return strings.Contains(c.runCommand(1, "export payments"), privateTexts[0])
+			})
+		})
+	}
 }

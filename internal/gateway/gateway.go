@@ -204,6 +204,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.maintainStatementIndex(ctx) },
 		func() { g.watchOrdering(ctx) },
 		func() { g.sealer.WatchOwners(ctx) },
+		func() { g.keepKeysHandedOver(ctx, newWarning("gateway_handover_failing", time.Minute)) },
 	}
 }
 
