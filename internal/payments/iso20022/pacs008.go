@@ -332,10 +332,12 @@ func (r *pacsReader) readDeadline(transfer *payment.Transfer) (err error) {
 	if err == nil && transfer.ExpiresAt == 0 && isInstant && r.instantTimeout > 0 {
 		field := r.chooseField("AccptncDtTm", acceptanceTimeField)
 		start, err := payment.ParseDeadline(field.text)
-		if err != nil || start == 0 {
+		transfer.ExpiresAt = start + payment.Deadline(r.instantTimeout.Milliseconds())
+		// The sum may be after the latest valid deadline.
+		_, rangeError := payment.ParseDeadline(transfer.ExpiresAt.String())
+		if err != nil || start == 0 || rangeError != nil {
 			return paymentfile.NewError(field.line, field.name, "is %.40q, expected the time with a zone at which the timeout of an instant payment begins", field.text)
 		}
-		transfer.ExpiresAt = start + payment.Deadline(r.instantTimeout.Milliseconds())
 	}
 	transfer.RequiresAcceptance = isInstant && transfer.ExpiresAt != 0
 	return err
