@@ -10,9 +10,9 @@ The rest was a goroutine, contexts, timers and thread wake-ups for each request.
 | `net/http` with reads released once a tick | Not measured. `net/http` alone took 33 µs in that study's profile |
 | **fasthttp's header codecs under a poller** | Chosen |
 
-`net/http` still accepts every connection and serves every route. After two consecutive single payments, the poller takes the connection, with its TLS state, out of the runtime's
+`net/http` still accepts every connection and serves every route. After a single payment, or two consecutive ones on a connection that it has returned, the poller takes the connection, with its TLS state, out of the runtime's
 network poller. It reads all its connections just before the gateway signs. Requests with equal tokens and parameters share one authorization and one submission. Any other input
-returns the connection to `net/http`. An invalid, stale or contended payment runs the ordinary endpoint on a goroutine of its own. Standbys and callers without keep-alive gain nothing.
+returns the connection to `net/http`. An invalid, stale or contended payment runs the ordinary endpoint on a goroutine of its own. A standby forwards a group as one batch, and after any response but the outcomes, each request by itself. Callers without keep-alive gain nothing.
 
 **Measurement.** Four replicas and `bench --gateways --rate 8000 --request-size 1` shared four cores, with plain HTTP and tmpfs. The cost is the CPU time of the gateway's process minus a follower's.
 In one run each, v0.4.0 had 145 µs and a p99 of 22 ms, and this version 67 µs and 11 ms. That includes the faster dispatcher and indexes; the poller's gain by itself was not measured.

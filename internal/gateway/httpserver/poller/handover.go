@@ -9,15 +9,17 @@ import (
 	"time"
 )
 
-// adoptionThreshold is the number of consecutive requests for Config.Path after which a connection is adopted. An adoption
-// and its release cost about as much as a request, so a connection that alternates between routes is never adopted.
-const adoptionThreshold = 2
+// A connection is adopted after its first request for Config.Path, and once it has returned, after readoptionThreshold
+// consecutive ones. An adoption and its release cost about as much as a request, so a connection that alternates between
+// routes is adopted only once.
+const readoptionThreshold = 2
 
 type historyKey struct{}
 
 // history describes the requests that the http.Server has read from a connection since it accepted it.
 type history struct {
 	consecutiveCount int
+	hasReturned      bool
 }
 
 // returnedConnection gives the http.Server the input that the poller has read and not served.
@@ -63,7 +65,8 @@ func unwrapConnection(accepted net.Conn) *returnedConnection {
 
 // AddToContext must be called by the ConnContext of the http.Server. It also returns the connection as it was first accepted.
 func AddToContext(ctx context.Context, accepted net.Conn) (context.Context, net.Conn) {
-	return context.WithValue(ctx, historyKey{}, &history{}), unwrapConnection(accepted).Conn
+	original := unwrapConnection(accepted).Conn
+	return context.WithValue(ctx, historyKey{}, &history{hasReturned: original != accepted}), original
 }
 
 // Adopt ends each handler of the http.Server, and takes the connection if its recent requests suit the poller. isEligible
@@ -78,7 +81,7 @@ func (p *Poller) Adopt(writer http.ResponseWriter, request *http.Request, isElig
 	}
 	recent.consecutiveCount++
 	controller := http.NewResponseController(writer)
-	if recent.consecutiveCount < adoptionThreshold || controller.Flush() != nil {
+	if recent.hasReturned && recent.consecutiveCount < readoptionThreshold || controller.Flush() != nil {
 		return
 	}
 	hijacked, buffered, err := controller.Hijack()
