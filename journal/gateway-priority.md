@@ -13,6 +13,7 @@ A gateway on two CPUs had 6.6 million payments waiting, in batches of 1,000 from
 
 The budget of received bytes was charged as bytes arrived, in one queue. With thousands of uploads, each got one part and then timed out behind the first parts of the others.
 Discarding a refused body was also charged, and never released. Now a backlog waits in the sockets. An upload below 4 MiB/s falls back to holding what it has sent, so a stalled one still blocks nobody.
+Only one request of each token waits in the budget's queue, so that one caller's backlog does not push another's batches into their timeout.
 
 ## Votes
 

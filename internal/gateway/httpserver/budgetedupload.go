@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/payments/api"
 )
 
@@ -24,11 +25,40 @@ const (
 	undeclaredReservation = 256 << 10
 )
 
+// uploadBudget bounds the total size of request bodies. Only one request of each token waits in its queue, so the tokens
+// take turns, and the backlog of one caller delays another by one request.
+type uploadBudget struct {
+	*semaphore.Weighted
+	// turns maps the name of a token to a semaphore of size 1. All forwarded requests have the empty name.
+	turns sync.Map
+}
+
+func newUploadBudget(size int64) *uploadBudget {
+	return &uploadBudget{Weighted: semaphore.NewWeighted(size)}
+}
+
+// acquireInTurn is acquireInTime for the caller of ctx.
+func (b *uploadBudget) acquireInTurn(ctx context.Context, size int64) error {
+	tokenName := ""
+	if caller, hasCaller := ctx.Value(callerKey{}).(*access.Caller); hasCaller {
+		tokenName = caller.TokenName
+	}
+	stored, _ := b.turns.LoadOrStore(tokenName, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	ctx, cancel := halveTimeout(ctx)
+	defer cancel()
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turn.Release(1)
+	return b.Acquire(ctx, size)
+}
+
 // budgetedUpload is a request body that is charged to a shared budget. It reserves its size before it is read, so that a
 // backlog waits in the sockets and not as thousands of partial uploads. A slow upload holds only what it has sent.
 type budgetedUpload struct {
 	ctx    context.Context
-	budget *semaphore.Weighted
+	budget *uploadBudget
 	body   io.Reader
 	// waitDuration is the time spent waiting for budget.
 	waitDuration time.Duration
@@ -67,7 +97,7 @@ func newUploadBudgetError() error {
 
 func (u *budgetedUpload) reserveBudget(size int64) error {
 	waitStart := time.Now()
-	if acquireInTime(u.ctx, u.budget, size) != nil {
+	if u.budget.acquireInTurn(u.ctx, size) != nil {
 		return newUploadBudgetError()
 	}
 	u.mutex.Lock()

@@ -10,8 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -39,8 +38,8 @@ func (b *pacedBody) Read(buffer []byte) (int, error) {
 }
 
 // runUpload holds the budget of an upload for serviceTime. It discards a refused body, as the server does.
-func runUpload(t *testing.T, budget *semaphore.Weighted, pause, serviceTime time.Duration) error {
-	ctx, cancel := context.WithTimeout(t.Context(), defaultTimeout)
+func runUpload(ctx context.Context, budget *uploadBudget, pause, serviceTime time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
 	request := httptest.NewRequest(http.MethodPost, api.BatchesPath, &pacedBody{remainingSize: testUploadSize, pause: pause})
 	request.ContentLength = testUploadSize
@@ -59,13 +58,13 @@ func TestBacklogOfUploadsKeepsTheBudgetBusyAndLeaksNone(t *testing.T) {
 	const serviceTime = time.Second
 	const maxDrainTime = uploadCount / concurrentCount * serviceTime * 10 / 9
 	synctest.Test(t, func(t *testing.T) {
-		budget := semaphore.NewWeighted(concurrentCount * testUploadSize)
+		budget := newUploadBudget(concurrentCount * testUploadSize)
 		startTime := time.Now()
 		var callers sync.WaitGroup
 		for range uploadCount {
 			time.Sleep(serviceTime / 13)
 			callers.Go(func() {
-				for runUpload(t, budget, time.Millisecond, serviceTime) != nil && time.Since(startTime) < maxDrainTime {
+				for runUpload(t.Context(), budget, time.Millisecond, serviceTime) != nil && time.Since(startTime) < maxDrainTime {
 					time.Sleep(time.Second)
 				}
 			})
@@ -79,9 +78,9 @@ func TestBacklogOfUploadsKeepsTheBudgetBusyAndLeaksNone(t *testing.T) {
 func TestOnlyASlowUploadLosesItsReservation(t *testing.T) {
 	for pause, expectedToKeep := range map[time.Duration]bool{25 * time.Millisecond: true, 200 * time.Millisecond: false} {
 		synctest.Test(t, func(t *testing.T) {
-			budget := semaphore.NewWeighted(testUploadSize)
+			budget := newUploadBudget(testUploadSize)
 			result := make(chan error)
-			go func() { result <- runUpload(t, budget, pause, 0) }()
+			go func() { result <- runUpload(t.Context(), budget, pause, 0) }()
 			time.Sleep(reservationGrace + 50*time.Millisecond)
 			isAcquired := budget.TryAcquire(1)
 			require.Equal(t, !isAcquired, expectedToKeep)
@@ -92,4 +91,24 @@ func TestOnlyASlowUploadLosesItsReservation(t *testing.T) {
 			require.Equal(t, budget.TryAcquire(testUploadSize), true)
 		})
 	}
+}
+
+func TestBacklogOfOneTokenDelaysAnotherByOneUpload(t *testing.T) {
+	const serviceTime = 100 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		budget := newUploadBudget(testUploadSize)
+		sendAs := func(tokenName string) error {
+			return runUpload(context.WithValue(t.Context(), callerKey{}, &access.Caller{TokenName: tokenName}), budget, 0, serviceTime)
+		}
+		var backlog sync.WaitGroup
+		defer backlog.Wait()
+		for range 100 {
+			backlog.Go(func() { _ = sendAs("bulk") }) // Half of them time out.
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		require.NoError(t, sendAs("other"))
+		// One upload is in progress, one is at the head of the queue, and the third is the other token's own.
+		require.Equal(t, time.Since(startTime), 3*serviceTime)
+	})
 }

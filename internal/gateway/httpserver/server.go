@@ -116,15 +116,15 @@ type Server struct {
 	metrics        *callMetrics
 	receiptCalls   *semaphore.Weighted
 	receiptWorkers *workerpool.Pool
-	batchBytes     *semaphore.Weighted
-	decisionBytes  *semaphore.Weighted
+	batchBytes     *uploadBudget
+	decisionBytes  *uploadBudget
 	decodedBytes   *semaphore.Weighted
 	batchResponses *unsentResponses
 	streamSlots    *semaphore.Weighted
 	statementSlots *semaphore.Weighted
 
 	paymentStreamSlots *semaphore.Weighted
-	streamUploadBytes  *semaphore.Weighted
+	streamUploadBytes  *uploadBudget
 
 	// knownDay is a payment.Date that the business day has reached, or 0.
 	knownDay atomic.Uint32
@@ -145,15 +145,15 @@ func Listen(config Config) (*Server, error) {
 		metrics:        newCallMetrics(config.Health.Metrics),
 		receiptCalls:   semaphore.NewWeighted(int64(config.MaxReceiptRequests)),
 		receiptWorkers: workerpool.New(receiptWorkerCount, receiptsBusy),
-		batchBytes:     semaphore.NewWeighted(batchBudget),
-		decisionBytes:  semaphore.NewWeighted(decisionsBudget),
+		batchBytes:     newUploadBudget(batchBudget),
+		decisionBytes:  newUploadBudget(decisionsBudget),
 		decodedBytes:   semaphore.NewWeighted(decodedBudget),
 		batchResponses: &unsentResponses{maxSize: responseBudget},
 		streamSlots:    semaphore.NewWeighted(maxStreams),
 		statementSlots: semaphore.NewWeighted(maxStatements),
 
 		paymentStreamSlots: semaphore.NewWeighted(maxPaymentStreams),
-		streamUploadBytes:  semaphore.NewWeighted(streamUploadBudget),
+		streamUploadBytes:  newUploadBudget(streamUploadBudget),
 	}
 	server.idleGate, err = idlegate.New()
 	if err != nil {
