@@ -38,3 +38,22 @@ which had no measurable effect: each is one goroutine, and the other member's p5
 With that backlog, the garbage collector took 43% of the gateway's CPU time: it scanned 6,400 stacks and every decoded payment for each 90 MB allocated.
 A headroom of 16 times the stacks, together with fewer copies of a large body, brought that to 27%. A batch now also drops its decoded payments once it has its rows, and reuses their memory.
 A headroom by the allocation rate was not built, because it would add to the memory of every replica that catches up.
+
+On a quiet machine, with two cores each for the gateway, the replicas and the callers, the result drained H1014's backlog at 228,000 payments a second, and three times that at 213,000.
+The same callers with 50 requests in flight reached 247,000, so those are 92 and 86%. Before this section's changes, they were 86 and 63%. What remains is the discarding of refused bodies, and the stacks.
+
+## Handshakes (H1017)
+
+At 11,600 single payments a second from a pool of up to 15,000 connections, with a limit of 13,800, plain HTTP recovered from a restart in 11 s. With TLS the same load collapsed in its first second, without any outage.
+The pool replaced each connection that the gateway closed, 5,400 a second, and the handshakes took seven of the callers' eight cores.
+
+The table has smaller runs of `BenchmarkRecoveryFromAnOutage`, with TLS, an outage of 3 s, 8,192 open files, and two CPUs each for the replicas and the callers.
+
+| Accepting a TLS connection | Recovery of a pool of 7,000 at 4,500 a second | Lasting p99 of 9,000 callers with a connection each, at 3,000 a second |
+|---|---|---|
+| At once | 18 s | 1 to 3 s |
+| After the idle gate | 7 s | 1 to 2 s |
+| The same, and at most 500 surplus connections a second | 4 s | 10 s |
+| **The same with 1,500** | 4 s | 2 to 3 s |
+
+The last column needs a handshake for half of its payments, and only a higher limit helps it. With 500, a pool of 15,000 at 6,000 a second recovered in 3 s in place of 10.

@@ -21,13 +21,19 @@ func (s *Server) admitBatch(ctx context.Context, bodySize int64) (release func()
 		return nil, api.NewOverloadedError(fmt.Errorf("batches of %d bytes are waiting for their outcomes", decodedBudget))
 	}
 	release = sync.OnceFunc(func() { s.decodedBytes.Release(bodySize) })
-	ctx, cancel := halveTimeout(ctx)
-	defer cancel()
-	if s.idleGate.Wait(ctx) != nil {
+	if s.waitForProcessor(ctx) != nil {
 		release()
 		return nil, api.NewOverloadedError(errors.New("earlier requests are waiting for a processor"))
 	}
 	return release, nil
+}
+
+func (s *Server) waitForProcessor(ctx context.Context) error {
+	if err := acquireInTime(ctx, s.batchTurn, 1); err != nil {
+		return err
+	}
+	defer s.batchTurn.Release(1)
+	return s.idleGate.Wait(ctx)
 }
 
 // acquireInTime takes size of budget within the time of halveTimeout.

@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/support/idlegate"
 )
 
 const (
@@ -55,7 +56,7 @@ func GetAdvertisedURL(settings config.Settings) (string, error) {
 	return "http://" + advertised, nil
 }
 
-func bindListeners(parts *Config) (_ *listeners, err error) {
+func bindListeners(parts *Config, idleGate *idlegate.Gate) (_ *listeners, err error) {
 	settings := &parts.Directory.Settings
 	getLimits := func() listener.Limits { return listener.GetLimits(parts.Client.GetEpochs()) }
 	go listener.GrowDescriptorTable(maxInitialDescriptors)
@@ -72,7 +73,7 @@ func bindListeners(parts *Config) (_ *listeners, err error) {
 	bound.apiConnections = listener.NewQueueing(poller.WrapListener(socket), func() int { return getLimits().GatewayConnections })
 	registerConnectionMetrics(parts.Health.Metrics, bound.apiConnections)
 	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
-		bound.apiListener = tls.NewListener(bound.apiConnections, &tls.Config{
+		bound.apiListener = tls.NewListener(newHandshakeListener(bound.apiConnections, idleGate), &tls.Config{
 			MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate, NextProtos: applicationProtocols,
 		})
 	}

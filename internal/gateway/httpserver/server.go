@@ -111,7 +111,9 @@ type Server struct {
 
 	*listeners
 	// idleGate precedes the decoding of payments, so that a backlog delays neither the replica nor accepted payments.
-	idleGate       *idlegate.Gate
+	idleGate *idlegate.Gate
+	// batchTurn lets one batch at a time wait for idleGate, so that a backlog of batches delays no other user of that.
+	batchTurn      *semaphore.Weighted
 	poller         *poller.Poller
 	metrics        *callMetrics
 	receiptCalls   *semaphore.Weighted
@@ -132,15 +134,21 @@ type Server struct {
 
 // Listen binds the addresses in config. The caller must then call Run.
 func Listen(config Config) (*Server, error) {
-	bound, err := bindListeners(&config)
+	idleGate, err := idlegate.New()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("gateway: %w", err)
+	}
+	bound, err := bindListeners(&config, idleGate)
+	if err != nil {
+		return nil, errors.Join(err, idleGate.Close())
 	}
 	receiptsBusy := api.NewOverloadedError(fmt.Errorf("%d requests are reading blocks for receipts", receiptWorkerCount))
 	server := &Server{
 		Config:         config,
 		ReadLimit:      rate.NewLimiter(readsPerSecond, readsPerSecond/10),
 		ReceiptLimit:   rate.NewLimiter(receiptsPerSecond, receiptsPerSecond/10),
+		idleGate:       idleGate,
+		batchTurn:      semaphore.NewWeighted(1),
 		listeners:      bound,
 		metrics:        newCallMetrics(config.Health.Metrics),
 		receiptCalls:   semaphore.NewWeighted(int64(config.MaxReceiptRequests)),
@@ -155,13 +163,9 @@ func Listen(config Config) (*Server, error) {
 		paymentStreamSlots: semaphore.NewWeighted(maxPaymentStreams),
 		streamUploadBytes:  newUploadBudget(streamUploadBudget),
 	}
-	server.idleGate, err = idlegate.New()
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners())
-	}
 	server.poller, err = server.newPoller()
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners(), server.idleGate.Close())
+		return nil, errors.Join(fmt.Errorf("gateway: %w", err), bound.closeListeners(), idleGate.Close())
 	}
 	registerPollerMetrics(config.Health.Metrics, server.poller)
 	return server, nil

@@ -172,6 +172,13 @@ func Admit(ctx context.Context) Admission {
 	return *c.admission
 }
 
+// AdmitsPersistent reports whether Admit would now return Persistent for a new connection.
+func (l *Queueing) AdmitsPersistent() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.selectAdmission() == Persistent
+}
+
 func (l *Queueing) selectAdmission() Admission {
 	limit := l.GetLimit()
 	switch reserve := min(limit/reserveDivisor, maxReserve); {
