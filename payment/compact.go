@@ -79,28 +79,12 @@ func (fields *Fields) appendCompactFields(buffer []byte, envelopeFlag byte) []by
 }
 
 func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool) {
-	instruction.Version = CompactVersion
 	tag := data[0]
-	flags := tag & compactHasDate
-	data = data[1:]
-	if tag&compactHasFieldFlags != 0 {
-		if len(data) == 0 || data[0] == 0 || data[0]&^(fieldFlags|requiresAcceptance) != 0 {
-			return false
-		}
-		flags |= data[0] & fieldFlags
-		instruction.RequiresAcceptance = data[0]&requiresAcceptance != 0
-		data = data[1:]
-	}
-	amount, size := cutUvarint(data)
-	if size == 0 {
+	flags, data, isValid := instruction.cutCompactHead(data)
+	if !isValid {
 		return false
 	}
-	instruction.Amount = int64(amount)
-	data = data[size:]
-	if size = instruction.cutCompactID(data, tag, flags); size == 0 {
-		return false
-	}
-	data = data[size:]
+	var size int
 	if instruction.Purpose != PurposeFunding {
 		instruction.Account, size, instruction.Envelope.HidesDebtor = cutCompactAccount(data, &instruction.buffers[1])
 		if size == 0 {
@@ -115,6 +99,37 @@ func (instruction *Instruction) decodeCompactTransfer(data []byte) (isValid bool
 		}
 		data = data[size:]
 	}
+	return instruction.decodeCompactTail(tag, flags, data)
+}
+
+// cutCompactHead decodes what precedes the accounts. flags has the meaning that it has in the layout of version 2.
+func (instruction *Instruction) cutCompactHead(data []byte) (flags byte, rest []byte, isValid bool) {
+	instruction.Version = CompactVersion
+	tag := data[0]
+	flags = tag & compactHasDate
+	data = data[1:]
+	if tag&compactHasFieldFlags != 0 {
+		if len(data) == 0 || data[0] == 0 || data[0]&^(fieldFlags|requiresAcceptance) != 0 {
+			return 0, nil, false
+		}
+		flags |= data[0] & fieldFlags
+		instruction.RequiresAcceptance = data[0]&requiresAcceptance != 0
+		data = data[1:]
+	}
+	amount, size := cutUvarint(data)
+	if size == 0 {
+		return 0, nil, false
+	}
+	instruction.Amount = int64(amount)
+	data = data[size:]
+	if size = instruction.cutCompactID(data, tag, flags); size == 0 {
+		return 0, nil, false
+	}
+	return flags, data[size:], true
+}
+
+// decodeCompactTail decodes data, which follows the accounts of a transfer that begins with tag.
+func (instruction *Instruction) decodeCompactTail(tag, flags byte, data []byte) (isValid bool) {
 	if data, isValid = instruction.cutOptionalFields(flags, data); !isValid {
 		return false
 	}

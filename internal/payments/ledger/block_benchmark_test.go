@@ -21,10 +21,10 @@ type blockDriver struct {
 	requestNumbers [benchmarkMemberCount]uint64
 }
 
-func newBlockDriver(b *testing.B, accountCount int) *blockDriver {
+func newBlockDriver(tb testing.TB, accountCount int) *blockDriver {
 	d := &blockDriver{loadedLedger: newExecutorLedger(accountCount)}
 	d.block.Time = protocol.Timestamp(time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC).UnixNano())
-	require.NoError(b, d.LoadGenesis())
+	require.NoError(tb, d.LoadGenesis())
 	for key := range protocol.KeyID(benchmarkMemberCount) {
 		claim := protocol.AppendItem(nil, payment.AppendClaim(nil, 0, nil))
 		d.executeBlock([]protocol.Request{{Key: key, Kind: protocol.RequestOpen}, {Key: key, InstructionCount: 1, Payload: claim}})

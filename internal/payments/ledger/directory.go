@@ -42,6 +42,9 @@ func (d *directorySource) addMembers(memberCount int) {
 	}
 }
 
+// getFoundOwner is getOwner for the account that l has found.
+func (d *directorySource) getFoundOwner(l *lookup) int { return int(d.members[l.owner].Owner) }
+
 func (d *directorySource) reassignAccounts(leaver, successor int) {
 	for index := range d.members {
 		if int(d.members[index].Owner) == leaver {
@@ -115,7 +118,7 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 		account = owned
 	}
 	if account != severalAccounts {
-		l.account, l.record = account, t.records.getRecord(account)
+		l.setAccount(account, t.records.getRecord(account))
 	} else if *l = t.newLookup(exactID); !t.resolveAccount(exactID, l) || d.getOwner(l.record) != key.owner {
 		return payment.ReasonAmbiguousAccount
 	}
@@ -125,9 +128,9 @@ func (d *directory) resolveSpelling(t *table, account int, key spelling, exactID
 // checkNamedMember applies the rule that an ID without a bank code does not say whose account it is.
 func (d *directory) checkNamedMember(transfer *payment.Instruction, id []byte, l *lookup) payment.Reason {
 	switch {
-	case transfer.HasCreditorMember && transfer.CreditorMember != d.getOwner(l.record):
+	case transfer.HasCreditorMember && transfer.CreditorMember != d.getFoundOwner(l):
 		return payment.ReasonWrongCreditorMember
-	case !transfer.HasCreditorMember && l.account >= d.firstOpenedAccount && !payment.HasIBANFormat(string(id)):
+	case !transfer.HasCreditorMember && l.account >= d.firstOpenedAccount && !l.isKeyed && !payment.HasIBANFormat(string(id)):
 		return payment.ReasonCreditorMemberRequired
 	}
 	return payment.ReasonNone

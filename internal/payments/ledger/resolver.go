@@ -11,6 +11,8 @@ type accountView struct {
 	table     table
 	directory *directory
 	version   int
+	// keyIndex is nil unless it can be used.
+	keyIndex *keyIndex
 }
 
 // resolver holds the buffers with which one goroutine resolves payments.
@@ -23,10 +25,12 @@ type resolver struct {
 	// lookups holds the debtor and then the creditor of each instruction.
 	lookups   [2 * prefetchGroupSize]lookup
 	addresses []uintptr
+
+	keyed keyedGroup
 }
 
-// addInstruction sets output, at the latest in the next resolveGroup. Its value is zero unless data is a payment that names no bank code.
-func (r *resolver) addInstruction(view *accountView, member int, data []byte, output *resolvedTransfer) {
+// addByText is addInstruction without the keyIndex.
+func (r *resolver) addByText(view *accountView, member int, data []byte, output *resolvedTransfer) {
 	instruction := &r.instructions[r.count]
 	decodeUnderVersion(instruction, data, view.version)
 	isPayment := instruction.Kind == payment.KindTransfer && instruction.Purpose == payment.PurposePayment && !instruction.IsCancellation

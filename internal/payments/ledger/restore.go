@@ -40,8 +40,10 @@ func (ledger *Ledger) Restore(source application.Source) error {
 	}
 
 	restored.index = ledger.table.index
+	restored.keyIndexer = ledger.table.keyIndexer
 	if !hasRecordPrefix(restored.records, ledger.table.records) {
 		restored.index = newIndex(restored.index.seed)
+		restored.keyIndexer = keyIndexer{}
 	}
 	var restoredState *state
 	if err = restored.index.extend(restored.records, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {

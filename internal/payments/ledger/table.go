@@ -19,7 +19,8 @@ type table struct {
 	balances     []*balancePage
 	index        index
 	// growth is set while index is being replaced.
-	growth *indexGrowth
+	growth     *indexGrowth
+	keyIndexer keyIndexer
 	// sequence is the block that is being executed.
 	sequence uint64
 }
@@ -46,6 +47,16 @@ type lookup struct {
 	// account is the first one whose tag matches hash. record is nil if there is none.
 	account int
 	record  *record
+	// owner is that of record once the search has succeeded.
+	owner int
+	// isKeyed means that the keyIndex has found account and owner. The ID is then a valid IBAN, and record is nil.
+	isKeyed bool
+}
+
+func (l *lookup) setAccount(account int, r *record) {
+	l.account = account
+	l.record = r
+	l.owner = r.getOwner()
 }
 
 func (t *table) newLookup(id []byte) lookup { return lookup{hash: t.index.hashID(id)} }
@@ -86,10 +97,11 @@ func (t *table) prefetchBalances(transfers []resolvedTransfer, addresses []uintp
 // if another ID has the same tag or the account was missing at the prefetch.
 func (t *table) resolveAccount(id []byte, l *lookup) (exists bool) {
 	if l.record != nil && l.record.hasID(id) {
+		l.owner = l.record.getOwner()
 		return true
 	}
 	if l.account, exists = t.findAccount(id, l.hash); exists {
-		l.record = t.records.getRecord(l.account)
+		l.setAccount(l.account, t.records.getRecord(l.account))
 	}
 	return exists
 }

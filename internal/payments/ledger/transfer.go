@@ -39,17 +39,20 @@ func (d *directory) resolveTransfer(t *table, member int, transfer *payment.Inst
 	}
 	resolved.debtor = uint32(debtor.account)
 	resolved.creditor = uint32(creditor.account)
-	resolved.creditorMember = uint16(d.getOwner(creditor.record))
+	resolved.creditorMember = uint16(d.getFoundOwner(creditor))
 	resolved.memberReason = d.checkNamedMember(transfer, transfer.Creditor, creditor)
 }
 
 func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instruction, debtor, creditor *lookup) payment.Reason {
-	exactDebtor := transfer.DebtorSpelling
-	if exactDebtor == nil {
-		exactDebtor = transfer.Account
+	var debtorReason, creditorReason payment.Reason
+	if !debtor.isKeyed || !creditor.isKeyed {
+		exactDebtor := transfer.DebtorSpelling
+		if exactDebtor == nil {
+			exactDebtor = transfer.Account
+		}
+		debtorReason = d.resolveAccount(t, transfer.Account, exactDebtor, member, debtor)
+		creditorReason = d.resolveAccount(t, transfer.Creditor, nil, anyMember, creditor)
 	}
-	debtorReason := d.resolveAccount(t, transfer.Account, exactDebtor, member, debtor)
-	creditorReason := d.resolveAccount(t, transfer.Creditor, nil, anyMember, creditor)
 	switch {
 	case transfer.Amount <= 0:
 		return payment.ReasonInvalidAmount
@@ -59,9 +62,9 @@ func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instru
 		return creditorReason
 	case debtorReason != payment.ReasonNone || creditorReason != payment.ReasonNone:
 		return cmp.Or(debtorReason, creditorReason)
-	case d.getOwner(debtor.record) != member:
+	case d.getFoundOwner(debtor) != member:
 		return payment.ReasonNotAuthorized
-	case d.members[d.getOwner(creditor.record)].IsRetired:
+	case d.members[d.getFoundOwner(creditor)].IsRetired:
 		return payment.ReasonAccountBlocked
 	}
 	return payment.ReasonNone

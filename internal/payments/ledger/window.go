@@ -58,9 +58,28 @@ func (ledger *Ledger) startWindow(requests []*application.Request) (finish func(
 	if s := ledger.state; s != nil {
 		t := &ledger.table
 		t.advanceGrowth(accountsPerWindow)
-		w.start(accountView{table{accountCount: t.accountCount, records: t.records, index: t.index}, s.directory, s.version}, requests)
+		view := accountView{table: table{accountCount: t.accountCount, records: t.records, index: t.index}, directory: s.directory, version: s.version}
+		// Another spelling of an IBAN is found only by its text.
+		if s.version >= versionCancellations && len(s.directory.spellings) == 0 {
+			t.keyIndexer.addHeavyLoad(t, estimateHeavyPayments(requests))
+			view.keyIndex = t.keyIndexer.getIndex()
+		}
+		w.start(view, requests)
 	}
 	return w.finish
+}
+
+// estimateHeavyPayments returns about the number of compact payments in requests, or 0 if an ordinary load has as many.
+func estimateHeavyPayments(requests []*application.Request) (paymentCount int) {
+	for _, request := range requests {
+		if len(request.Instructions) > 0 && payment.PeekIsCompactPayment(request.Instructions[0]) {
+			paymentCount += len(request.Instructions)
+		}
+	}
+	if paymentCount < instructionsPerWorker {
+		return 0
+	}
+	return paymentCount
 }
 
 func (w *window) start(view accountView, requests []*application.Request) {
@@ -79,7 +98,8 @@ func (w *window) start(view accountView, requests []*application.Request) {
 	}
 	w.startedCount.Store(0)
 	w.workerCount = 0
-	if instructionCount >= instructionsPerWorker {
+	// With a keyIndex, workers would save a fifth of the elapsed time for two fifths more CPU time.
+	if instructionCount >= instructionsPerWorker && view.keyIndex == nil {
 		w.workerCount = min(instructionCount/instructionsPerWorker, maxWorkerCount, runtime.GOMAXPROCS(0)-1)
 	}
 	for worker := range w.workerCount {
@@ -93,6 +113,9 @@ func (w *window) finish() {
 	w.resolveAll()
 	for index := range w.resolvers[:1+w.workerCount] {
 		w.resolvers[index].clearPointers(len(w.transfers))
+		if w.view.keyIndex != nil {
+			w.resolvers[index].keyed.clearPointers(len(w.transfers))
+		}
 	}
 	w.view = accountView{}
 	w.requests = nil
@@ -147,6 +170,7 @@ func (w *window) resolveRange(r *resolver, start, end int) {
 		// A panic must not end the process from a worker. It recurs in Execute, at the instruction that causes it.
 		if recover() != nil {
 			r.count = 0
+			r.keyed.count = 0
 			clear(w.transfers[start:end])
 		}
 	}()
@@ -159,7 +183,7 @@ func (w *window) resolveRange(r *resolver, start, end int) {
 			offset++
 		}
 	}
-	r.resolveGroup(&w.view)
+	r.resolvePending(&w.view)
 }
 
 // isCurrent reports whether transfer, of the window, is what resolving its instruction now would give. The opening of

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,22 +16,27 @@ import (
 // generateWindow returns requests whose payments depend on the openings, statuses and claims among them.
 func generateWindow(random *rand.Rand, block application.Context) (requests []*application.Request) {
 	getNewID := func() string { return fmt.Sprint("new-", block.Sequence, "-", random.IntN(8)) }
+	getNewIBAN := func() string { return payment.NewIBAN("NL", fmt.Sprintf("ABNA%010d", random.IntN(2*int(block.Sequence)))) }
 	for range 1 + random.IntN(60) {
 		block.Member = random.IntN(3)
 		block.Key = 2 * block.Member
 		request := &application.Request{Context: block, Session: 1, Header: new(protocol.Request).AppendHeader(nil)}
 		otherPercent := pickRandom(random, 0, 0, 3, 30)
 		for range pickRandom(random, 0, 1, payment.MinGroupSize, taskSize, random.IntN(4*taskSize)) {
+			namedMember := random.IntN(4) - 1
 			data := encodePayment(payment.Transfer{
-				Debtor: getGeneratedID(block.Member), Creditor: pickRandom(random, getNewID(), getGeneratedID(random.IntN(3))),
-				HasCreditorMember: true, CreditorMember: random.IntN(3), Date: payment.GetDate(block.Time),
+				Debtor: getGeneratedID(block.Member), Creditor: pickRandom(random, getNewID(), getNewIBAN(), getGeneratedID(random.IntN(3))),
+				HasCreditorMember: namedMember >= 0, CreditorMember: max(namedMember, 0), Date: payment.GetDate(block.Time),
 			})
 			if random.IntN(2) == 0 {
 				data = decodeInstruction(data).AppendCompact(nil)
 			}
+			if random.IntN(1000) < otherPercent {
+				data[random.IntN(len(data))] = byte(random.Uint32())
+			}
 			if random.IntN(100) < otherPercent {
 				status := payment.AccountStatus(max(0, random.IntN(12)-8))
-				data = pickRandom(random, encodeOpen(getNewID()), generateAnyInstruction(random, &block), payment.AppendClaim(nil, 0, nil),
+				data = pickRandom(random, encodeOpen(getNewID()), encodeOpen(getNewIBAN()), generateAnyInstruction(random, &block), payment.AppendClaim(nil, 0, nil),
 					requireValue(payment.AppendSetStatus(nil, getGeneratedID(block.Member), status)))
 			}
 			request.Instructions = append(request.Instructions, data)
@@ -87,10 +93,22 @@ func prepareNothing(ledger *Ledger, requests []*application.Request) (finish fun
 	return finish
 }
 
+// prepareWithKeys gives the ledger a keyIndex, which lacks its newest account.
+func prepareWithKeys(ledger *Ledger, requests []*application.Request) (finish func()) {
+	t := &ledger.table
+	t.keyIndexer = keyIndexer{latest: new(atomic.Pointer[keyIndex]), accountCount: maxKeyedAccounts}
+	t.keyIndexer.latest.Store(newKeyIndex(t.records, t.accountCount-1))
+	return ledger.Prepare(requests)
+}
+
 func TestStagedExecutionEqualsSerialExecution(t *testing.T) {
 	for seed := range uint64(4) {
-		if actual, expected := hashWindows(t, seed, (*Ledger).Prepare), hashWindows(t, seed, prepareNothing); actual != expected {
+		expected := hashWindows(t, seed, prepareNothing)
+		if actual := hashWindows(t, seed, (*Ledger).Prepare); actual != expected {
 			t.Errorf("seed %d has the digest %s, expected %s", seed, actual, expected)
+		}
+		if actual := hashWindows(t, seed, prepareWithKeys); actual != expected {
+			t.Errorf("seed %d has the digest %s with a keyIndex, expected %s", seed, actual, expected)
 		}
 	}
 }
