@@ -134,6 +134,9 @@ func appendPackedIBAN(buffer, id []byte) (_ []byte, isPacked bool) {
 }
 
 func parseDigits(digits []byte) (number uint64) {
+	for ; len(digits) >= 8; digits = digits[8:] {
+		number = number*1e8 + parseEightDigits(binary.LittleEndian.Uint64(digits))
+	}
 	for _, digit := range digits {
 		number = number*10 + uint64(digit-'0')
 	}

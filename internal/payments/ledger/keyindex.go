@@ -15,8 +15,8 @@ const (
 	// A keyIndex takes 32 bytes for each account, and is built only for a ledger of at most maxKeyedAccounts.
 	accountsPerBucket = 2
 	maxKeyedAccounts  = 16 << 20
-	// Building it costs as much as it saves on half as many payments as there are accounts. It is built after a heavy load of one
-	// payment for every accountsPerHeavyPayment, and again once the accounts have grown by 1 in keyIndexGrowthDivisor.
+	// Building it costs what it saves on about one payment for each account. It is built after a heavy load of one payment for every
+	// accountsPerHeavyPayment accounts, and again once the accounts have grown by 1 in keyIndexGrowthDivisor.
 	accountsPerHeavyPayment = 8
 	keyIndexGrowthDivisor   = 8
 
