@@ -16,7 +16,9 @@ import (
 // generateWindow returns requests whose payments depend on the openings, statuses and claims among them.
 func generateWindow(random *rand.Rand, block application.Context) (requests []*application.Request) {
 	getNewID := func() string { return fmt.Sprint("new-", block.Sequence, "-", random.IntN(8)) }
-	getNewIBAN := func() string { return payment.NewIBAN("NL", fmt.Sprintf("ABNA%010d", random.IntN(2*int(block.Sequence)))) }
+	getNewIBAN := func() string {
+		return payment.NewIBAN("NL", fmt.Sprintf("ABNA%010d", random.IntN(2*int(block.Sequence))))
+	}
 	for range 1 + random.IntN(60) {
 		block.Member = random.IntN(3)
 		block.Key = 2 * block.Member
