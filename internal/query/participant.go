@@ -18,6 +18,8 @@ const (
 	MaxParticipantPageBytes = 64 << 10
 	// followInterval is the least time between two reads of a participant that waits for new blocks.
 	followInterval = 150 * time.Millisecond
+	// idleConfirmationInterval is how long such a read polls without confirming an empty page. Each poll goes to the next voter.
+	idleConfirmationInterval = time.Second
 	// HeadSequence stands for the last block that a replica has executed.
 	HeadSequence protocol.Sequence = math.MaxInt64
 )
@@ -132,7 +134,7 @@ func (l *linkCache) waitToFollow(ctx context.Context) error {
 // readLinkedEntries is ReadEntries for a participant. It follows the links down to block first, and keeps the ends of
 // the pages that it passes, so that a reader in ascending order reads each page at most twice.
 func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Sequence) ([]Entry, protocol.Sequence, error) {
-	for {
+	for start := time.Now(); ; {
 		pageEnd := last
 		if first < last {
 			pageEnd = r.links.findPageEnd(first)
@@ -143,7 +145,7 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 				return nil, 0, err
 			}
 		}
-		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, isFollowing)
+		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, isFollowing, isFollowing && time.Since(start) < idleConfirmationInterval)
 		switch {
 		case err != nil:
 			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
@@ -158,15 +160,15 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 }
 
 // fetchLinkedHistory returns a page whose digest f+1 replicas confirm. With acceptsNoBlock, it may instead return an
-// empty page that ends before first.
-func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Sequence, acceptsNoBlock bool) (*LinkedHistory, error) {
+// empty page that ends before first. With skipsEmptyPage, it does so for any page without entries.
+func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Sequence, acceptsNoBlock, skipsEmptyPage bool) (*LinkedHistory, error) {
 	request := Request{Kind: KindLinkedHistory, First: first, Last: last}
 	return fetchAnswer(ctx, r, request, func(ctx context.Context, _ protocol.MemberID, answer []byte) (*LinkedHistory, error) {
 		page := &LinkedHistory{}
 		switch err := protocol.Decode(answer, page); {
 		case err != nil:
 			return nil, err
-		case page.Last < first && acceptsNoBlock:
+		case page.Last < first && acceptsNoBlock, len(page.Entries) == 0 && skipsEmptyPage:
 			return &LinkedHistory{}, nil
 		case page.Last < first || last != HeadSequence && page.Last != last:
 			return nil, fmt.Errorf("the page of blocks %d to %d ends at block %d", first, last, page.Last)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,6 +51,7 @@ type participantFixture struct {
 	*fixture
 	application *linkingApplication
 	handlers    []*Handler
+	queryCount  atomic.Int64
 	// instructions lists those of each member, in order.
 	instructions map[protocol.MemberID][]string
 }
@@ -101,12 +103,17 @@ func getClientKey(member protocol.MemberID) protocol.KeyID {
 	return protocol.GetParticipantKey(int(member-replicaCount), 0)
 }
 
+func (f *participantFixture) newReader(member protocol.MemberID) *query.Reader {
+	return query.NewReader(f.committee, func(ctx context.Context, replica int, payload []byte) ([]byte, error) {
+		f.queryCount.Add(1)
+		return f.handlers[replica].HandleQuery(ctx, getClientKey(member), payload)
+	}, member)
+}
+
 func (f *participantFixture) readInstructions(t *testing.T, member protocol.MemberID) (instructions []string, _ error) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	entries, err := readAllEntries(ctx, query.NewReader(f.committee, func(ctx context.Context, replica int, payload []byte) ([]byte, error) {
-		return f.handlers[replica].HandleQuery(ctx, getClientKey(member), payload)
-	}, member))
+	entries, err := readAllEntries(ctx, f.newReader(member))
 	for _, entry := range entries {
 		instructions = append(instructions, string(entry.Instruction))
 	}
@@ -144,6 +151,26 @@ func TestParticipantReadsExactlyItsInstructionsWhileFReplicasHideSome(t *testing
 			})
 		}
 	}
+}
+
+func TestFollowerPassesReplicasThatHideNewBlocksAndPollsCheaplyWhenIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newParticipantFixture(t)
+		for liar, executed := range map[int]protocol.Sequence{1: sparseInterval, 2: blockCount} {
+			f.handlers[liar].config.GetLastLinkedSequence = func(protocol.MemberID) (_, _ protocol.Sequence, _ error) { return 0, executed, nil }
+		}
+		start := time.Now()
+		entries, next, err := f.newReader(sparseMember).ReadEntries(t.Context(), blockCount-sparseInterval, query.HeadSequence)
+		require.NoError(t, err)
+		require.Equal(t, [...]int{len(entries), int(next)}, [...]int{2, blockCount + 1})
+		require.Equal(t, time.Since(start) < time.Second/2, true)
+
+		f.queryCount.Store(0)
+		entries, next, err = f.newReader(idleMember).ReadEntries(t.Context(), 1, query.HeadSequence)
+		require.NoError(t, err)
+		require.Equal(t, [...]int{len(entries), int(next)}, [...]int{0, blockCount + 1})
+		require.Equal(t, f.queryCount.Load() < 15, true)
+	})
 }
 
 func TestReplicaReadsOnlyTheBlocksOfAParticipantAndEachOnce(t *testing.T) {

@@ -184,13 +184,16 @@ func (s *scenario) runLoad() map[int][]*expectedPayment {
 		payers.Go(func() error { return s.sendPayments(m, &isStopped) })
 	}
 	time.Sleep(5 * *paymentInterval)
+	s.Log("the cut begins")
 	s.proxy.isCut.Store(true)
 	time.Sleep(*cutDuration)
 	s.proxy.endCut()
 	s.healTime = time.Now()
+	s.Log("the cut has ended")
 	time.Sleep(5 * *paymentInterval)
 	isStopped.Store(true)
 	require.NoError(s, payers.Wait())
+	s.Log("every payment has an outcome")
 
 	var all []*expectedPayment
 	for _, m := range s.members {
@@ -318,9 +321,9 @@ func TestParticipantsThroughADisconnectionLiesAndDayCloses(t *testing.T) {
 		}
 	}
 	stopStreams()
+	t.Logf("after the cut, all paid again in %v and had complete streams in %v", payingTime, streamTime)
 	dayCount := s.checkDays(settled)
-	t.Logf("%d payments on %d days; after the cut, all paid again in %v and had complete streams in %v; they received %d bytes",
-		paymentCount, dayCount, payingTime, streamTime, s.proxy.receivedSize.Load())
+	t.Logf("checked %d payments on %d days; the disconnected participants received %d bytes", paymentCount, dayCount, s.proxy.receivedSize.Load())
 	require.Equal(t, payingTime > 0 && max(payingTime, streamTime) <= recoveryPromise, true)
 	require.Equal(t, dayCount > 1, true)
 	log, err := os.ReadFile(s.cluster.GetLogPath(*replicaCount - 1))
