@@ -10,7 +10,7 @@ import (
 
 // The load share is the part of its unlimited rate that an origin admits under heavy load. It falls with the
 // longest lag of a voter, so the cluster settles at the rate of its slowest voter. A lag is only a claim, so the share
-// stays at MinSustainedShare or above, unless the voter pays for the rest from its reserve.
+// stays at MinSustainedShare or above, unless a reserve pays for the rest.
 const (
 	// MinSustainedShare is what remains of the peak while a voter claims a long lag.
 	MinSustainedShare = 0.65
@@ -21,12 +21,16 @@ const (
 	maxLagTimeouts    = 3
 	// minAbsence is the silence from which a voter is absent, and has no lag.
 	minAbsence = 1500 * time.Millisecond
-	// maxRejoinTime is how long a voter may use its whole reserve after an absence.
+	// maxRejoinTime is how long a voter may use its reserve after an absence.
 	maxRejoinTime = 15 * time.Second
 )
 
-// reserveLimit counts seconds at a share of 0. The reserves of ten voters refill by 3% of the peak.
-var reserveLimit = tokenbucket.Limit{Rate: 1.0 / 200, Burst: 20}
+// Reserves count seconds at a share of 0. Each voter has one for its rejoins, and those of ten refill by 3% of the peak. All
+// voters share another, with which a machine of half the others' speed follows a burst of about 35 s.
+var (
+	rejoinReserveLimit = tokenbucket.Limit{Rate: 1.0 / 200, Burst: 20}
+	burstReserveLimit  = tokenbucket.Limit{Rate: 1.0 / 200, Burst: 8}
+)
 
 // executionProgress is what a voter reports of its execution.
 type executionProgress struct {
@@ -48,7 +52,7 @@ type lagMeter struct {
 	unexecuted []certifiedSample
 	// reportedAt is the time of the last report.
 	reportedAt time.Duration
-	// reserveUntil ends the period in which the voter may use all of reserve.
+	// reserveUntil ends the period in which the voter may use reserve.
 	reserveUntil time.Duration
 	reserve      tokenbucket.Bucket
 }
@@ -85,14 +89,26 @@ func (t *Table) RecordOwnProgress(lastExecuted protocol.Sequence, isVoting bool)
 
 // UpdateLoadShare returns the load share, from 0 to 1. It is called at each tick. The share is 1 unless isLoadHeavy.
 func (t *Table) UpdateLoadShare(isLoadHeavy bool) float64 {
-	lowestShare := 1.0
+	// burstShare is the lowest share of the voters that the shared reserve may pay for.
+	burstShare := 1.0
+	share := 1.0
 	for _, voter := range t.committee.ListVoters() {
-		if t.updateLag(voter, isLoadHeavy) && isLoadHeavy {
-			lowestShare = min(lowestShare, t.chargeLag(&t.peers[voter].lag))
+		if !t.updateLag(voter, isLoadHeavy) || !isLoadHeavy {
+			continue
+		}
+		meter := &t.peers[voter].lag
+		claimedShare := computeShare(float64(meter.getLag()) / float64(t.committee.BaseTimeout))
+		switch {
+		case t.clock.Now() < meter.reserveUntil:
+			share = min(share, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
+		case claimedShare > 0:
+			burstShare = min(burstShare, claimedShare)
+		default:
+			share = min(share, MinSustainedShare)
 		}
 	}
-	t.timing.loadShare = lowestShare
-	return lowestShare
+	t.timing.loadShare = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, burstShare))
+	return t.timing.loadShare
 }
 
 // updateLag takes the latest status of voter, and reports whether voter is present.
@@ -117,19 +133,10 @@ func (t *Table) updateLag(voter protocol.MemberID, isLoadHeavy bool) (isPresent 
 	return true
 }
 
-// chargeLag returns the share that the lag of meter calls for, and takes what is below MinSustainedShare from its reserve.
-func (t *Table) chargeLag(meter *lagMeter) float64 {
-	lagTimeouts := float64(meter.getLag()) / float64(t.committee.BaseTimeout)
-	share := computeShare(lagTimeouts)
-	if share >= MinSustainedShare {
-		return share
-	}
-	now := t.clock.Now()
+// chargeReserve returns share if reserve pays for the part below MinSustainedShare for one tick, and else MinSustainedShare.
+func (t *Table) chargeReserve(reserve *tokenbucket.Bucket, limit tokenbucket.Limit, share float64) float64 {
 	cost := (1 - share/MinSustainedShare) * t.timing.TickInterval().Seconds()
-	// A slow machine may use half of its reserve to follow a burst of load, and can still rejoin afterwards.
-	isRecoverable := share > 0 && meter.reserve.GetTokens(now, reserveLimit) > reserveLimit.Burst/2
-	mayUseReserve := isRecoverable || now < meter.reserveUntil
-	if mayUseReserve && meter.reserve.TryTake(now, reserveLimit, cost) {
+	if cost <= 0 || reserve.TryTake(t.clock.Now(), limit, cost) {
 		return share
 	}
 	return MinSustainedShare

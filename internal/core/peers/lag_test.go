@@ -130,3 +130,30 @@ func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
 		}
 	}
 }
+
+func TestTenVotersThatWereNotAbsentShareOneReserve(t *testing.T) {
+	const liarCount, turnTime, claimedLag = 10, 20 * time.Second, 1400 * time.Millisecond
+	model := newLagModel(31)
+	model.table.UpdateLoadShare(false)
+	var spentSeconds float64
+	for liar := range protocol.MemberID(liarCount) {
+		model.reportProgress(liar+1, 0)
+	}
+	// certifiedHistory has one value for each tick.
+	certifiedHistory := make([]float64, claimedLag/model.table.timing.TickInterval())
+	for model.clock.now < liarCount*turnTime {
+		share := model.runTick(true)
+		spentSeconds += max(1-share/MinSustainedShare, 0) * model.table.timing.TickInterval().Seconds()
+		certifiedHistory = append(certifiedHistory[1:], model.certified)
+		for liar := range protocol.MemberID(liarCount) {
+			executed := model.certified
+			if model.clock.now/turnTime == time.Duration(liar) {
+				executed = certifiedHistory[0]
+			}
+			model.reportProgress(liar+1, executed)
+		}
+	}
+	if spentSeconds < 8 || spentSeconds > 9 {
+		t.Errorf("the lags cost %.1f s below the sustained share, expected 8 to 9 s", spentSeconds)
+	}
+}

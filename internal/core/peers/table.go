@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/tokenbucket"
 )
 
 // Peer is what this replica has observed of another one.
@@ -51,6 +52,8 @@ type Table struct {
 	certifiedAt time.Duration
 	quorumClock QuorumClock
 	scratch     []time.Duration
+	// burstReserve pays for a load share below MinSustainedShare while no voter rejoins.
+	burstReserve tokenbucket.Bucket
 }
 
 // NewTable returns a table that has heard from nobody.
