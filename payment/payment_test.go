@@ -101,6 +101,10 @@ func FuzzInstruction(f *testing.F) {
 	f.Add([]byte("\x12\x00\x00\x00\x00p-1"))
 	f.Add([]byte("\x02alice"))
 	f.Add([]byte("\x03alice"))
+	// A kind that requireCanonicalOrMalformed lacks would end every run of the fuzzer at once.
+	for kind := range byte(compactTag) {
+		f.Add([]byte{kind})
+	}
 	f.Fuzz(requireCanonicalOrMalformed)
 }
 
@@ -154,6 +158,26 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 		encoded, err = AppendOpenAccount(nil, string(instruction.Account))
 	case KindReadBalance:
 		encoded, err = AppendReadBalance(nil, string(instruction.Account))
+	case KindReadDay:
+		encoded = AppendReadDay(nil, instruction.Date)
+	case KindQueryDay:
+		encoded = AppendQueryDay(nil, instruction.Date)
+	case KindFindDay:
+		encoded = AppendFindDay(nil, instruction.Sequence)
+	case KindReadPredecessor:
+		encoded = AppendReadPredecessor(nil, instruction.Member)
+	case KindReadVersion, KindReadCheckpoint, KindReadPosition:
+		encoded = []byte{byte(instruction.Kind)}
+	case KindCommitCheckpoint:
+		previous, next := GetCheckpointHashes(data)
+		encoded = AppendCommitCheckpoint(nil, previous, next)
+	case KindSetStatus:
+		encoded, err = AppendSetStatus(nil, string(instruction.Account), instruction.Status)
+		if Kind(data[0]) == sequencedStatusTag {
+			encoded, err = AppendSequencedStatus(nil, string(instruction.Account), instruction.Status, instruction.Sequence)
+		}
+	case KindSetAcceptance, KindDecision, KindRecordOutcome, KindQueryReservations, KindSetSettlementAccount:
+		return // See FuzzAcceptanceValuesHaveOneEncoding.
 	default:
 		if errors.Is(err, ErrMalformed) {
 			return
