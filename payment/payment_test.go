@@ -99,6 +99,11 @@ func FuzzInstruction(f *testing.F) {
 	f.Add(transfer[:14])
 	f.Add(append([]byte{byte(cancellationTag)}, transfer...))
 	f.Add([]byte("\x12\x00\x00\x00\x00p-1"))
+	f.Add(AppendReadDay(nil, 1))
+	f.Add(AppendQueryOwners(nil, []string{"alice", "bob"}))
+	f.Add(AppendHandOverKey(nil, KeyHandover{Key: 1}))
+	withDeadline, _ := AppendTransfer(nil, Transfer{ID: "p", Debtor: "a", Creditor: "b", Amount: 1, ExpiresAt: 1})
+	f.Add(AppendExpiry(nil, withDeadline))
 	f.Add([]byte("\x02alice"))
 	f.Add([]byte("\x03alice"))
 	// A kind that requireCanonicalOrMalformed lacks would end every run of the fuzzer at once.
@@ -182,10 +187,45 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 		if errors.Is(err, ErrMalformed) {
 			return
 		}
+		encoded, err = reencodeClearingInstruction(&instruction, data)
 	}
 	if err != nil || !bytes.Equal(encoded, data) {
 		t.Fatalf("%q was encoded again as %q with error %v", data, encoded, err)
 	}
+}
+
+// reencodeClearingInstruction returns the encoding of instruction, which was decoded from data, or nil for an unknown kind.
+func reencodeClearingInstruction(instruction *Instruction, data []byte) ([]byte, error) {
+	switch instruction.Kind {
+	case KindSetStatus:
+		if Kind(data[0]) == sequencedStatusTag {
+			return AppendSequencedStatus(nil, string(instruction.Account), instruction.Status, instruction.Sequence)
+		}
+		return AppendSetStatus(nil, string(instruction.Account), instruction.Status)
+	case KindSetSettlementAccount:
+		bankCode, accountID, _ := DecodeSetSettlementAccount(data)
+		return AppendSetSettlementAccount(nil, string(bankCode), string(accountID))
+	case KindCommitCheckpoint:
+		return AppendCommitCheckpoint(nil, [32]byte(data[1:]), [32]byte(data[33:])), nil
+	case KindSetAcceptance:
+		return AppendSetAcceptance(nil, AcceptanceMode(data[1])), nil
+	case KindDecision:
+		decision, _ := DecodeDecision(data)
+		return AppendDecision(nil, &decision), nil
+	case KindQueryReservations:
+		if reservations, isForOutcomes := DecodeOutcomeQuery(data); isForOutcomes {
+			return AppendOutcomeQuery(nil, reservations), nil
+		}
+		query, _ := DecodeReservationQuery(data)
+		return AppendReservationQuery(nil, query), nil
+	case KindRecordOutcome:
+		return AppendRecordOutcome(nil, GetRecordedReservation(data)), nil
+	}
+	return map[Kind][]byte{
+		KindReadDay: AppendReadDay(nil, instruction.Date), KindQueryDay: AppendQueryDay(nil, instruction.Date), KindFindDay: AppendFindDay(nil, instruction.Sequence),
+		KindReadPredecessor: AppendReadPredecessor(nil, instruction.Member), KindReadCheckpoint: AppendReadCheckpoint(nil),
+		KindReadVersion: AppendReadVersion(nil), KindReadPosition: AppendReadPosition(nil),
+	}[instruction.Kind], nil
 }
 
 func FuzzResult(f *testing.F) {
