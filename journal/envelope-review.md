@@ -11,10 +11,12 @@ gateways as processes. This is no audit by a cryptographer, and nothing was prov
 |---|---|---|
 | W1760 | `keys rotate` in a directory without the current `gateway.key` handed nothing over, and said nothing. That is the documented procedure for a gateway on its own host, which then overwrites the only copy. Both earlier payments of the trial became `sealed`, and a resend got `unreadable_envelope` | The command and `--prepare` warn, and name the remedy. A refusal would block the rotation after the loss of that key. A gateway that moves to its new key holds both, and now hands over by itself |
 | W1761 | `keys hand-over client.key` succeeded. The X25519 secret of an Ed25519 key is its signing scalar, so every gateway of the member could then have signed votes | Fixed: only a retired key is handed over. The ledger does not check this, since a member can disclose its keys anyway |
+| W1762 | An instant pacs.008 with a party's name, whose timeout ended after the year 9999, caused a panic in `submit` and in the gateway's handler | Fixed: it is refused by name. Test: `TestInstantTimeoutPastTheLatestDeadlineIsRefused` |
+| W1763 | A return of a `sealed` original pays from an IBAN of zeros. After a handover, a resend that named the original in another way got `duplicate_id` in place of its first outcome. Nothing was paid twice | Fixed. Test: `TestReturnOfASealedOriginalIsRepeatedAfterAHandover` |
 | | A gateway chooses the layout by the version that it has verified. A payment that was sent right after `status` showed version 5 had a public reference. After 2 s and 12 s none had | In the manual. A request that was signed before the activation can always execute after it |
 | | A balance read or a status change of a customer's IBAN behind a settlement account fails, but puts that IBAN in every replica's log | In the manual |
 
-`TestRotationWarnsIfItCannotHandOverTheGatewayKey` covers the first two.
+`TestRotationWarnsIfItCannotHandOverTheGatewayKey` covers W1760 and W1761.
 
 ## What was checked
 

@@ -42,6 +42,11 @@ func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 	return nil
 }
 
+// IsPlaceholderOf reports whether id is what OpenEnvelope gives in place of a hidden iban.
+func IsPlaceholderOf(id, iban string) bool {
+	return IsValidIBAN(iban) && id == newPlaceholderIBAN(GetBankCode(iban))
+}
+
 // Selector names a payment that a member received, by its position or by any of its identifiers. Every field
 // that is set must match the payment's field of the same kind.
 type Selector struct {

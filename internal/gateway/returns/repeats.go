@@ -84,8 +84,11 @@ func (r *submission) matchesRecord(record *outgoingindex.Record) bool {
 // isRepeat reports whether the return, however it names its original, asks for the transfer of record, which paid back original.
 func (r *submission) isRepeat(record *outgoingindex.Record, original *payment.SettledPayment) bool {
 	recorded, expected := dispatch.DecodeTransfer(record), r.NewTransfer(original)
+	debtor := payment.NormalizeAccountID(expected.Debtor)
+	// A handover may have opened the envelope of original since the return.
+	hasSameDebtor := debtor == recorded.Debtor || r.Debtor == "" && payment.IsPlaceholderOf(recorded.Debtor, debtor)
 	switch {
-	case !r.mayRepeat(record) || payment.NormalizeAccountID(expected.Debtor) != recorded.Debtor:
+	case !r.mayRepeat(record) || !hasSameDebtor:
 		return false
 	case recorded.InstructionID == "":
 		return r.Original.Matches(original) || r.Original.MatchedInVersion2(original)
