@@ -12,7 +12,8 @@ import (
 // A process keeps a tag of each block that it has written or proved. A later read of the block that matches the tag
 // needs neither the rest of its page nor the hash file, and no SHA-256. See journal/index-cost.md.
 const (
-	taggedBlockSize = 4 << 10
+	// BlockSize is the least that a read fetches and proves.
+	BlockSize = 4 << 10
 	// sharedTagGroupCount groups take 2 MiB, and cover 1 GiB.
 	sharedTagGroupCount = 512
 )
@@ -21,9 +22,9 @@ const (
 type Tag struct{ value atomic.Uint64 }
 
 // tagGroup has a tag for each block of MaxTransferSize bytes.
-type tagGroup [MaxTransferSize / taggedBlockSize]Tag
+type tagGroup [MaxTransferSize / BlockSize]Tag
 
-func (g *tagGroup) getTag(offset int64) *Tag { return &g[offset%MaxTransferSize/taggedBlockSize] }
+func (g *tagGroup) getTag(offset int64) *Tag { return &g[offset%MaxTransferSize/BlockSize] }
 
 // getTagCipher returns AES-GCM with a random key of this process.
 var getTagCipher = sync.OnceValue(func() cipher.AEAD {
@@ -80,8 +81,8 @@ func (f *File) getTagGroup(offset int64) *tagGroup {
 // storeTags takes proved pages within one multiple of MaxTransferSize.
 func (f *File) storeTags(pages []byte, offset int64) {
 	group := f.getTagGroup(offset)
-	for ; len(pages) > 0; offset += taggedBlockSize {
-		block := pages[:min(len(pages), taggedBlockSize)]
+	for ; len(pages) > 0; offset += BlockSize {
+		block := pages[:min(len(pages), BlockSize)]
 		group.getTag(offset).value.Store(f.computeTag(block, offset))
 		pages = pages[len(block):]
 	}
@@ -90,8 +91,8 @@ func (f *File) storeTags(pages []byte, offset int64) {
 // readTaggedBlocks fills buffer, which lies within the file and one multiple of MaxTransferSize, if all its blocks
 // match their tags.
 func (r *Reader) readTaggedBlocks(buffer []byte, offset, fileSize int64) (isProved bool) {
-	start := offset / taggedBlockSize * taggedBlockSize
-	end := min(fileSize, (offset+int64(len(buffer))+taggedBlockSize-1)/taggedBlockSize*taggedBlockSize)
+	start := offset / BlockSize * BlockSize
+	end := min(fileSize, (offset+int64(len(buffer))+BlockSize-1)/BlockSize*BlockSize)
 	group := r.file.getTagGroup(start)
 	if group.getTag(start).value.Load() == 0 || group.getTag(end-1).value.Load() == 0 {
 		return false
@@ -101,8 +102,8 @@ func (r *Reader) readTaggedBlocks(buffer []byte, offset, fileSize int64) (isProv
 	if _, err := r.opened.ReadAt(blocks, start); err != nil {
 		return false
 	}
-	for blockStart := start; blockStart < end; blockStart += taggedBlockSize {
-		block := blocks[blockStart-start : min(blockStart+taggedBlockSize, end)-start]
+	for blockStart := start; blockStart < end; blockStart += BlockSize {
+		block := blocks[blockStart-start : min(blockStart+BlockSize, end)-start]
 		if r.file.computeTag(block, blockStart) != group.getTag(blockStart).value.Load() {
 			return false
 		}

@@ -44,7 +44,7 @@ func TestTagsRefuseAlteredAndMovedBlocks(t *testing.T) {
 	for _, pinnedSize := range []int64{0, math.MaxInt64} {
 		for _, edit := range []func(data []byte){
 			func(data []byte) { data[3]++ },
-			func(data []byte) { copy(data, data[taggedBlockSize:]) },
+			func(data []byte) { copy(data, data[BlockSize:]) },
 		} {
 			file := writeTestFile(t, 2*PageSize)
 			reader := openTaggedFile(t, file, pinnedSize)

@@ -59,11 +59,15 @@ func fillCostStore(b *testing.B, s *Store) {
 	}
 }
 
-// reportLookupCost looks up the keys of random records among the rangeSize from first on.
+// reportLookupCost looks up the keys of random records among the rangeSize from first on, or of consecutive ones if rangeSize is 0.
 func reportLookupCost(b *testing.B, s *Store, unit string, first, rangeSize int) {
 	keys := make([]string, costLookupCount)
 	for index := range keys {
-		keys[index] = string(newCostValue(first + rand.IntN(rangeSize))[:costKeySize])
+		offset := index
+		if rangeSize > 0 {
+			offset = rand.IntN(rangeSize)
+		}
+		keys[index] = string(newCostValue(first + offset)[:costKeySize])
 	}
 	reportCPUTime(b, unit, len(keys), func() {
 		for rest := keys; len(rest) > 0; rest = rest[costBatchSize:] {
@@ -90,6 +94,7 @@ func BenchmarkCost(b *testing.B) {
 		recentCount := min(*costRecordCount, 10*costRecordsPerSync)
 		reportLookupCost(b, s, "ns/absent", *costRecordCount, 1<<40)
 		reportLookupCost(b, s, "ns/recent", *costRecordCount-recentCount, recentCount)
+		reportLookupCost(b, s, "ns/repeated", max(0, *costRecordCount-costLookupCount), 0)
 		reportLookupCost(b, s, "ns/random", 0, *costRecordCount)
 		require.NoError(b, s.Close())
 	}

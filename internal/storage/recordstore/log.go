@@ -164,30 +164,38 @@ type segmentReader struct {
 	file *pagefile.Reader
 	// fileOffset is that of the first byte that input has not buffered.
 	fileOffset int64
-	input      *bufio.Reader
-	salt       uint64
+	// A read takes readSize bytes and the rest of their last block, which the file has to prove anyway.
+	readSize int64
+	input    *bufio.Reader
+	salt     uint64
 	// first is where the reader was opened.
 	first, next location
 	frame       []byte
 }
 
-func (s *Store) openSegment(start location, bufferSize int) (_ *segmentReader, err error) {
-	r := &segmentReader{name: start.getSegmentName(), fileOffset: start.getFileOffset(), salt: s.salt, first: start, next: start}
+func (s *Store) openSegment(start location, readSize int) (_ *segmentReader, err error) {
+	r := &segmentReader{name: start.getSegmentName(), fileOffset: start.getFileOffset(), readSize: int64(readSize), salt: s.salt, first: start, next: start}
 	file := s.getFile(r.name)
 	if file == nil {
 		return nil, fmt.Errorf("%w: the manifest does not describe %s", ErrDamaged, r.name)
 	}
 	r.file, err = file.OpenReader()
-	r.input = bufio.NewReaderSize(r, bufferSize)
+	r.input = bufio.NewReaderSize(r, readSize+pagefile.BlockSize)
 	return r, classifyReadError(err, r.name)
 }
 
-// moveTo makes start the next frame, unless it is in another segment.
+// moveTo makes start the next frame, unless it is in another segment. The records of a repeated batch are adjacent, so it
+// keeps the buffer if that holds start.
 func (r *segmentReader) moveTo(start location) (isInSegment bool) {
 	if !start.isInSegmentOf(r.first) {
 		return false
 	}
 	r.next = start
+	skippedSize := int64(r.input.Buffered()) - (r.fileOffset - start.getFileOffset())
+	if skippedSize >= 0 && start.getFileOffset() < r.fileOffset {
+		_, _ = r.input.Discard(int(skippedSize)) // These bytes are buffered.
+		return true
+	}
 	r.fileOffset = start.getFileOffset()
 	r.input.Reset(r)
 	return true
@@ -195,7 +203,8 @@ func (r *segmentReader) moveTo(start location) (isInSegment bool) {
 
 // Read implements io.Reader for input.
 func (r *segmentReader) Read(buffer []byte) (int, error) {
-	count, err := r.file.ReadUpTo(buffer, r.fileOffset)
+	end := (r.fileOffset + r.readSize + pagefile.BlockSize - 1) / pagefile.BlockSize * pagefile.BlockSize
+	count, err := r.file.ReadUpTo(buffer[:min(int64(len(buffer)), end-r.fileOffset)], r.fileOffset)
 	if r.fileOffset += int64(count); count == 0 {
 		return 0, cmp.Or(err, io.EOF)
 	}

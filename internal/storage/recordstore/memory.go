@@ -2,13 +2,13 @@ package recordstore
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 )
 
 const memoryBucketBits = 16
 
-// memoryTable holds the index entries that are in no run. It is a chained hash table whose buckets are in
-// order of hash.
+// memoryTable holds the index entries that are in no run. It is a chained hash table.
 type memoryTable struct {
 	entries []entry
 	// previous links each entry to the one before it in its bucket, and newest holds the last entry of each
@@ -56,18 +56,31 @@ func (t *memoryTable) markProbes(probes []probe) {
 	}
 }
 
+// newSortedCursor distributes the entries by their leading bits, about two to a group. Following the chains instead would wait
+// for a cache miss at each entry.
 func (t *memoryTable) newSortedCursor() *cursor {
-	encoded := make([]byte, 0, len(t.entries)*entrySize)
-	var bucket []entry
-	for _, number := range &t.newest {
-		if number == 0 {
-			continue
+	groupBits := max(bits.Len(uint(len(t.entries)))-1, 0)
+	// starts first holds the end of each group.
+	starts := make([]int32, 1<<groupBits+1)
+	for _, e := range t.entries {
+		starts[e.hash>>(64-groupBits)]++
+	}
+	for group := range starts[1:] {
+		starts[group+1] += starts[group]
+	}
+	sorted := make([]entry, len(t.entries))
+	for _, e := range t.entries {
+		start := &starts[e.hash>>(64-groupBits)]
+		*start--
+		sorted[*start] = e
+	}
+	encoded := make([]byte, 0, len(sorted)*entrySize)
+	for group := range starts[1:] {
+		entries := sorted[starts[group]:starts[group+1]]
+		if len(entries) > 1 {
+			slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
 		}
-		for bucket = bucket[:0]; number > 0; number = t.previous[number-1] {
-			bucket = append(bucket, t.entries[number-1])
-		}
-		slices.SortFunc(bucket, func(a, b entry) int { return cmp.Compare(a.hash, b.hash) })
-		for _, e := range bucket {
+		for _, e := range entries {
 			encoded = appendEntry(encoded, e)
 		}
 	}
