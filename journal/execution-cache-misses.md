@@ -58,3 +58,16 @@ all accounts in one block. Checking IBANs eight characters at a time took a gene
 
 [State sync](../docs/state-sync.md#the-start) has the rejoins with opened accounts. An empty disk received 126 MB/s at both sizes, from three peers. With all four replicas and the load on four busy cores,
 30 million accounts took 1.0 s after a pause, 5.0 s after a crash and **12.1 s with an empty disk**; a run beside a compiler took 0.8, 9.7 and 14.3 s.
+
+## The gateway's stores
+
+At the HTTP peak of four replicas, `recordstore` and `pagefile` took 11% of all samples, or about 2.3 µs for a payment sent and received. With 31 replicas they took about 4%.
+
+| Change | Before / after | Kept |
+|---|---|---|
+| A flush distributes its entries by their leading bits, in place of following the hash chains | 0.15 and 0.23 / 0.05 s of a replica's 13 s, in one mixed cluster | Yes |
+| A lookup keeps the rest of the log's block that it has proved | 9.9 to 10.3 / 6.9 to 7.0 µs for a key of a repeated batch (`BenchmarkCost`); random keys are unchanged | Yes |
+| The statement index prefetches each payload before it scans it | 0.17 and 0.12 / 0.21 and 0.19 s, in that cluster | No |
+
+That scan is the only part that every replica repeats for every payment: about 40 ns. The largest remaining part is SHA-256 of each key, three times a payment and 0.6 µs in all. Another
+hash would change the format of the index, which the previous release must still read. A repeated payment still reads and proves 4 KiB of the index.

@@ -28,7 +28,8 @@ Workers thus cost about 85 ns of CPU time. The roofline is about 270 ns of CPU t
 
 The first version (4a79418c) read on the hash queue. The stored schedule `rejoin_2_mbit` then took 10.64 s against a limit of 10 s. The cause was not traced; the likely one is that
 the additional events change every later draw of the simulator. The version that is built reads the next span on a goroutine inside the replay's own task, and joins it there. The
-simulator sees the same events, only that goroutine uses the store, and the schedule passes. Reading and hashing were a quarter of a replay in the earlier study. **The gain was not measured.**
+simulator sees the same events, only that goroutine uses the store, and the schedule passes. A start without peers, with 3 million accounts and 499 blocks from the HTTP peak of four replicas, took 738, 790, 561 and 849 ms
+without it and 535, 488, 612 and 481 ms with it, alternately on four busy cores.
 A replay already stops at the next span once a transfer is ready to supersede it.
 
 ## The unit of `BenchmarkCostPerWeight`
