@@ -61,7 +61,7 @@ all accounts in one block. Checking IBANs eight characters at a time took a gene
 
 ## The gateway's stores
 
-At the HTTP peak of four replicas, `recordstore` and `pagefile` took 11% of all samples, or about 2.3 µs for a payment sent and received. With 31 replicas they took about 4%.
+At the HTTP peak of four replicas, `recordstore` and `pagefile` took 11% of all samples, or about 2.3 µs for a payment sent and received. With 31 replicas, appends took 2%.
 
 | Change | Before / after | Kept |
 |---|---|---|
