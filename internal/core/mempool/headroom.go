@@ -16,8 +16,8 @@ import (
 const (
 	// heavyBytesPerSecond is about three times the payload of 40,000 payments a second.
 	heavyBytesPerSecond = 12 << 20
-	// rejoinBytesPerSecond still carries that payload.
-	rejoinBytesPerSecond = 5 << 20
+	// rejoinBytesPerSecond still carries that payload, with envelopes, beside the equal shares of f faulty lanes.
+	rejoinBytesPerSecond = 6656 << 10
 	// lightBytesPerSecond is too little to be the result of the limit, so it lifts the limit.
 	lightBytesPerSecond = heavyBytesPerSecond * 2 / 5
 	// rateRetention is the least part of the unlimited rate that outlasts a measurement. A load below the cluster's

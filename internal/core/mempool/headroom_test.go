@@ -79,7 +79,7 @@ func TestLightMemberDoesNotWaitForTheLimit(t *testing.T) {
 }
 
 func TestLateRejoinLeavesTheStandardLoad(t *testing.T) {
-	for bytesPerSecond, expected := range map[int]float64{8 << 20: 1, 80 << 20: 5.0 / 80} {
+	for bytesPerSecond, expected := range map[int]float64{8 << 20: 1, 80 << 20: 6.5 / 80} {
 		fractions := measureAdmission(bytesPerSecond, 10, 0, func(second int) bool { return second >= 3 && second < 8 })
 		if math.Abs(fractions[5]-expected) > 0.01 || fractions[8] < 0.99 {
 			t.Errorf("the admitted fractions of %d bytes are %.2f, expected %.2f in second 5 and 1 in second 8", bytesPerSecond, fractions, expected)
@@ -88,8 +88,8 @@ func TestLateRejoinLeavesTheStandardLoad(t *testing.T) {
 }
 
 func TestFloodAndFalseRejoinLeaveAnOriginItsStandardLoad(t *testing.T) {
-	// The origin has a tenth of the standard load of 3.12 MB/s.
-	const ticksPerSecond, ownBytesPerSecond, floodBytesPerSecond, lateTickCount = 50, 312_000, 40 << 20, 500
+	// The origin has a tenth of the standard load of 4.25 MB/s.
+	const ticksPerSecond, ownBytesPerSecond, floodBytesPerSecond, lateTickCount = 50, 425_000, 40 << 20, 500
 	clock := &manualClock{now: time.Second}
 	h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(31), 0)
 	request, admittedCount := &protocol.Request{Payload: make([]byte, ownBytesPerSecond/ticksPerSecond)}, 0
@@ -159,7 +159,7 @@ func getEqualShares(originCount int) func(origin int) float64 {
 }
 
 func TestTenFloodsAndAFalseLagLeaveTheStandardLoadInAnyDistribution(t *testing.T) {
-	const correctCount, standardRate, floodRate = 21, 3_120_000, 4 << 20
+	const correctCount, standardRate, floodRate = 21, 4_250_000, 4 << 20
 	for name, getShare := range loadShares {
 		getRate := func(origin int) float64 {
 			if origin >= correctCount {
