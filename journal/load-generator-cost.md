@@ -45,5 +45,5 @@ under load should gain more; that has not been tried.
 
 ## Flow control
 
-The two regimes of `headroom.go` are unchanged. In one run of R9's reproduction on 4 shared cores, the slow replica rejoined after 9.0 s
+The two regimes of `headroom.go` were [replaced later](peak.md). In one run of R9's reproduction on 4 shared cores, the slow replica rejoined after 9.0 s
 and three state transfers, which leaves almost no margin to the bound of 10 s.
