@@ -81,8 +81,11 @@ voters, also those of earlier releases, expect every lane's first batch to be or
 | The same | 278 | 85 | **70%** | 254 s |
 | The same without the debt | 275 | 193 | 30% | 157 s |
 | The same with the debt, without flow control | 185 | 115 | 38% | 324 s |
+| Final, three runs | 455, 467, 521 | 255, 264, 289 | **44, 43, 44%** | Under 45 s |
+| Final without the debt, alternating with those | 438, 511, 535 | 247, 293, 319 | 44, 43, 40% | Under 45 s |
 
-The steal time hides the effect of each change, and the gain of the debt is shown only by its unit test. In these runs the liars lag by themselves, so flow control adds to the flood.
+**The target of 40% is missed, and the debt gains nothing here,** probably because this flood breaks its own lane with gaps, so that little of it is ordered. Only the unit test shows its effect.
+In these runs the liars lag by themselves, so flow control adds to the flood.
 Sessions that began at a liar's lane must also fail over, which takes the first 2 s in every build.
 
 ## Intervals, threads and memory on one machine
@@ -120,6 +123,9 @@ They now begin with the load. With envelopes, at 338,000 a second and 85 µs:
 | Ed25519: requests and batches 5, certificates 2.5 | 8% |
 | Writing frames | 7% |
 | Log / statement index / garbage collector | 5 / 3.5 / 2% |
+
+Over 30 s, that version saved 353,000 a second with a longest lag of 0.39 s. 36bc78e saved 329,000 with one of 1.75 s, which is too long to count as its peak. Those are one run each.
+Protocol version 5, with its envelopes, thus takes back most of the gain of the earlier rows.
 
 **Twice the peak was not reached on one machine.** It needs about 40 µs a payment. Execution and the gateway alone take 37, and nothing else exceeds 11%.
 The log copies a payload once and writes it once, and snapshots are under 2%, so neither was changed.
