@@ -9,8 +9,12 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// handoverTimeout bounds a query for the member's earlier keys.
-const handoverTimeout = 5 * time.Second
+const (
+	// handoverTimeout bounds a query for the member's earlier keys.
+	handoverTimeout = 5 * time.Second
+	// participantIdleTimeout is sealing.Config.IdleTimeout of a participant.
+	participantIdleTimeout = time.Minute
+)
 
 // createSealer sets keyring and sealer.
 func (g *Gateway) createSealer(hasRealisticAccounts bool) {
@@ -31,6 +35,9 @@ func (g *Gateway) createSealer(hasRealisticAccounts bool) {
 	}
 	if !cluster.Genesis.HasFile() {
 		config.GeneratedCount = int(cluster.Genesis.AccountCount)
+	}
+	if g.reader.IsParticipant() {
+		config.IdleTimeout = participantIdleTimeout
 	}
 	g.sealer = sealing.New(config)
 }

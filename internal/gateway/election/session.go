@@ -21,6 +21,8 @@ const (
 	// pollInterval bounds how far a standby's outbox lags, and so what it must read when it takes over.
 	pollInterval = 500 * time.Millisecond
 	pollTimeout  = 2 * time.Second
+	// participantPollInterval follows a poll without news, unless the gateway is a standby. Thousands of participants poll each voter.
+	participantPollInterval = 2 * time.Second
 	// The delay between sessions doubles while they keep failing early. It is random, so that two
 	// gateways that cannot reach each other both make progress.
 	minRestartDelay = 20 * time.Millisecond
@@ -61,7 +63,8 @@ func (c *candidate) run(ctx context.Context) error {
 // cannot all be faulty. The query is not ordered, so an idle gateway adds no block, and not trusted, so a wrong answer
 // costs only time.
 func (e *Elector) pollLedger(ctx context.Context) {
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+	for delay := pollInterval; ctx.Err() == nil; _ = wait.Sleep(ctx, delay) {
+		delay = pollInterval
 		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		answers, err := e.config.Reader.CollectApplicationAnswers(pollContext, payment.AppendReadPayer(nil))
 		cancel()
@@ -76,6 +79,9 @@ func (e *Elector) pollLedger(ctx context.Context) {
 			} else if err == nil {
 				e.caughtUpTime = time.Now()
 				e.endDiscovery()
+				if _, isStandby := e.payer.(*Peer); !isStandby && e.config.Reader.IsParticipant() {
+					delay = participantPollInterval
+				}
 			}
 		})
 	}

@@ -34,6 +34,9 @@ func newOwnerSlot() *ownerSlot { return &ownerSlot{loading: semaphore.NewWeighte
 
 // getOwners waits for the replicas only if there is no table.
 func (s *Sealer) getOwners(ctx context.Context) (*ownerTable, error) {
+	if s.config.IdleTimeout > 0 {
+		s.isUsed.Store(true)
+	}
 	slot := s.owners.Load()
 	if table := slot.table.Load(); table != nil {
 		return table, nil
@@ -91,8 +94,13 @@ func (s *Sealer) InvalidateOwners(sequence protocol.Sequence) {
 // WatchOwners keeps the owners of bank codes current until ctx ends. The ledger would refuse an envelope for a previous
 // owner, but that member could read it.
 func (s *Sealer) WatchOwners(ctx context.Context) {
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
-		if s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion {
+	for useTime := (time.Time{}); ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
+		if s.isUsed.Swap(false) {
+			useTime = time.Now()
+		}
+		if s.config.IdleTimeout > 0 && time.Since(useTime) > s.config.IdleTimeout {
+			s.owners.Store(newOwnerSlot())
+		} else if s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion {
 			_ = s.refreshOwners(ctx) // SealTransfers reports a table that is missing.
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/protocol"
@@ -28,6 +29,8 @@ type Config struct {
 	// InvalidateKeys, if set, makes Keyring read the keys of participants again.
 	InvalidateKeys func()
 	Ledger         Ledger
+	// IdleTimeout, if positive, is the time without a transfer after which WatchOwners drops the owners instead of polling.
+	IdleTimeout time.Duration
 	// Generator has created the first GeneratedCount accounts.
 	Generator      payment.AccountGenerator
 	GeneratedCount int
@@ -38,6 +41,8 @@ type Sealer struct {
 	config Config
 	// owners is replaced by InvalidateOwners, so that a load in progress cannot restore stale owners.
 	owners atomic.Pointer[ownerSlot]
+	// isUsed is set by each use of the owners, and cleared by WatchOwners.
+	isUsed atomic.Bool
 }
 
 // New returns a sealer that knows no owner yet.

@@ -38,13 +38,14 @@ var (
 	paymentInterval  = flag.Duration("payment-interval", 200*time.Millisecond, "mean time between two payments of a participant")
 	cutDuration      = flag.Duration("cut", 4*time.Second, "duration of the disconnection")
 	dayLength        = flag.Duration("day-length", 3*time.Second, "length of a business day, in whole seconds")
+	followsAll       = flag.Bool("follow-all", true, "follow every stream during the load; otherwise only those of the disconnected, which takes less CPU")
 	seed             = flag.Uint64("seed", 1, "seed of the payments")
 )
 
 const (
 	// recoveryPromise is the time in which a disconnected participant must pay again, and have a complete stream.
 	recoveryPromise = 10 * time.Second
-	// concurrentChecks bounds the participants whose statements are read at once.
+	// concurrentChecks bounds the participants whose statements or streams are checked at once.
 	concurrentChecks = 32
 )
 
@@ -63,6 +64,8 @@ type member struct {
 	payments *paymentclient.Client
 	stream   *api.Client
 	isCut    bool
+	// stopStream is nil before startStream.
+	stopStream context.CancelFunc
 
 	mutex sync.Mutex
 	// received lists what its incoming stream has delivered, and receiveTimes when.
@@ -151,6 +154,14 @@ func (s *scenario) sendPayments(m *member, isStopped *atomic.Bool) error {
 		}
 	}
 	return nil
+}
+
+// startStream does nothing the second time.
+func (m *member) startStream(ctx context.Context) {
+	if m.stopStream == nil {
+		ctx, m.stopStream = context.WithCancel(ctx)
+		go m.followStream(ctx)
+	}
 }
 
 // followStream reads the member's incoming stream until ctx ends, and resumes it at its cursor after any failure.
@@ -303,24 +314,27 @@ func (s *scenario) checkDays(settled map[int][]*expectedPayment) (dayCount int) 
 
 func TestParticipantsThroughADisconnectionLiesAndDayCloses(t *testing.T) {
 	s := startScenario(t)
-	streamContext, stopStreams := context.WithCancel(t.Context())
-	defer stopStreams()
 	for _, m := range s.members {
-		go m.followStream(streamContext)
+		if *followsAll || m.isCut {
+			m.startStream(t.Context())
+		}
 	}
 	settled := s.runLoad()
 
 	paymentCount, payingTime, streamTime := 0, time.Duration(0), time.Duration(0)
-	for _, m := range s.members {
+	for position, m := range s.members {
+		for _, later := range s.members[position:min(position+concurrentChecks, len(s.members))] {
+			later.startStream(t.Context())
+		}
 		paymentCount += len(m.sent)
 		completeTime := s.checkStream(m, settled[m.id])
+		m.stopStream()
 		index := slices.IndexFunc(m.sent, func(sent *expectedPayment) bool { return sent.answerTime.After(s.healTime) })
 		if m.isCut && index >= 0 {
 			payingTime = max(payingTime, m.sent[index].answerTime.Sub(s.healTime))
 			streamTime = max(streamTime, completeTime.Sub(s.healTime))
 		}
 	}
-	stopStreams()
 	t.Logf("after the cut, all paid again in %v and had complete streams in %v", payingTime, streamTime)
 	dayCount := s.checkDays(settled)
 	t.Logf("checked %d payments on %d days; the disconnected participants received %d bytes", paymentCount, dayCount, s.proxy.receivedSize.Load())
