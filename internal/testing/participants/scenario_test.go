@@ -13,7 +13,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,11 +129,11 @@ func (s *scenario) startGateway(m *member, known *config.Cluster) func() error {
 
 var euro, _ = payment.LookupCurrency("EUR")
 
-// sendPayments pays random participants, one at a time, until isStopped. A tenth of the payments exceed any balance, and
+// sendPayments pays random participants, one at a time, until loadContext ends. A tenth of the payments exceed any balance, and
 // a tenth are sent twice.
-func (s *scenario) sendPayments(m *member, isStopped *atomic.Bool) error {
+func (s *scenario) sendPayments(loadContext context.Context, m *member) error {
 	random := rand.New(rand.NewPCG(*seed, uint64(m.id)))
-	for number := 0; wait.Sleep(s.Context(), time.Duration(random.Int64N(2*int64(*paymentInterval)))) == nil && !isStopped.Load(); number++ {
+	for number := 0; wait.Sleep(loadContext, time.Duration(random.Int64N(2*int64(*paymentInterval)))) == nil; number++ {
 		payee, expectedReason := s.members[random.IntN(len(s.members))], payment.ReasonNone
 		transfer := payment.Transfer{ID: fmt.Sprint(m.id, "-", number), Debtor: m.account, Creditor: payee.account, Amount: 1 + random.Int64N(1000)}
 		transfer.Reference = "invoice " + transfer.ID
@@ -189,20 +188,21 @@ func (m *member) followStream(ctx context.Context) {
 
 // runLoad returns the settled payments of each member, as the payer or the payee, in order.
 func (s *scenario) runLoad() map[int][]*expectedPayment {
-	var isStopped atomic.Bool
+	loadContext, stopLoad := context.WithCancel(s.Context())
+	phaseDuration := min(5**paymentInterval, 2*recoveryPromise)
 	var payers errgroup.Group
 	for _, m := range s.members {
-		payers.Go(func() error { return s.sendPayments(m, &isStopped) })
+		payers.Go(func() error { return s.sendPayments(loadContext, m) })
 	}
-	time.Sleep(5 * *paymentInterval)
+	time.Sleep(phaseDuration)
 	s.Log("the cut begins")
 	s.proxy.isCut.Store(true)
 	time.Sleep(*cutDuration)
 	s.proxy.endCut()
 	s.healTime = time.Now()
 	s.Log("the cut has ended")
-	time.Sleep(5 * *paymentInterval)
-	isStopped.Store(true)
+	time.Sleep(phaseDuration)
+	stopLoad()
 	require.NoError(s, payers.Wait())
 	s.Log("every payment has an outcome")
 
