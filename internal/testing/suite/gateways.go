@@ -144,7 +144,8 @@ func (r *runner) measurePaymentStream(ctx context.Context) error {
 		}
 		return err
 	})
-	if api.HasCode(err, api.CodeUnknownRoute) {
+	// A gateway of v0.4.0 refuses the stream's query parameter before it reports the unknown route.
+	if api.HasCode(err, api.CodeInvalidRequest) {
 		fmt.Fprintln(r.Progress, "skipped: the gateways have no payment stream")
 		return nil
 	}
