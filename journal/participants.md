@@ -23,6 +23,8 @@ A cluster without participants has the same results, snapshots and day reports a
 
 - Each bank code takes a motion, so 500 banks with IBANs take one vote and 500 motions. An applicant could carry its codes.
 - Nothing has been measured with 31 voters, on separate machines, or above 1,000 participants. With 10,000, the polls of idle gateways need a push or a longer interval.
+- The scenario with 1,000 has not passed: it has only run on 4 CPUs, which it saturates. Four of five runs did not finish, and one of them had not recovered two minutes after its load ended.
+  The suspected cause is that a query goes to further replicas after 400 ms and a handshake is repeated, so a slow process adds to its own load. Run it on 16 CPUs first, and then consider a longer hedge delay for participants.
 - The simulator and the reference checker have no participants; the scenario in `internal/testing/participants` and the command tests cover them.
 - Closed days of participants are never dropped: 8 MB a year for each 1,000.
 - A link tells the payer the payee's previous block. Results would have to differ by reader to hide that.
