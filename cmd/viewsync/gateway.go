@@ -63,6 +63,7 @@ func runSeparateGateway(ctx context.Context, path, adminAddress, peerAddress str
 		return markPermanentFailure(err)
 	}
 	registry := health.NewRegistry(logger)
+	defer registry.Close() // A gateway that starts again must not log the problems of this one.
 	logQueue.RegisterHealth(registry)
 	bound, err := gateway.Listen(directory, gateway.Options{
 		Logger: logger, Health: registry, AdminAddress: adminAddress, StopsForReplacedKey: true, StopsForRemoval: true,
