@@ -45,6 +45,7 @@ type Instance struct {
 	identity  *protocol.Identity
 	isRetired bool
 
+	schedule     *cadence.Schedule
 	pacemaker    *pacemaker.Pacemaker
 	lanes        *mempool.Lanes
 	availability *mempool.Availability
@@ -104,8 +105,8 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
 	i.disseminator = mempool.NewDisseminator(i.lanes)
 	i.availability = mempool.NewAvailability(i.lanes)
-	schedule := cadence.NewSchedule(runtime, timing, config.Tuning)
-	i.origin = mempool.NewOrigin(identity, schedule, i.availability, i.disseminator)
+	i.schedule = cadence.NewSchedule(runtime, timing, config.Tuning)
+	i.origin = mempool.NewOrigin(identity, i.schedule, i.availability, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(config.Peers.QuorumClock(), identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Peers, config.Verifier, i.requests)
 	config.Chain.SetBatchSource(i)
@@ -113,7 +114,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	engineConfig := consensus.Config{
 		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Peers: config.Peers, Verifier: config.Verifier,
 		Chain: config.Chain, Log: config.Log, Votes: config.Votes, Evidence: config.Evidence, Lanes: i.lanes, Requests: i.requests,
-		Schedule: schedule, MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
+		Schedule: i.schedule, MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)
@@ -152,6 +153,7 @@ func (i *Instance) Advance() {
 			i.sendInventory(voter)
 		}
 	}
+	i.lanes.SetGrouping(i.schedule.IsSteady())
 	i.origin.Advance()
 	if i.selector != nil {
 		i.selector.SetLate(i.pacemaker.IsLate())

@@ -17,6 +17,8 @@ type paymentLoad struct {
 	hop        time.Duration
 	sync       Latency
 	duration   time.Duration
+	// silentCount is the number of voters, every third one, that send no vote and forward no certificate.
+	silentCount int
 }
 
 // paymentCosts is the result of a paymentLoad. The latencies leave out the hop of the replies. The rates are those of a
@@ -107,6 +109,9 @@ func measurePayments(t testing.TB, load paymentLoad) (costs paymentCosts) {
 		}
 		s.EnterFirstView()
 		s.RunFor(2 * baseTimeout)
+		for index := range protocol.MemberID(load.silentCount) {
+			s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(3*index + 2))
+		}
 		warmUp := load
 		warmUp.duration = baseTimeout
 		runPaymentLoad(s, warmUp)
@@ -136,6 +141,24 @@ func measurePayments(t testing.TB, load paymentLoad) (costs paymentCosts) {
 	return costs
 }
 
+func TestEachBlockCostsAboutOneWriteToEachPeerAndOneRequestOfEachMember(t *testing.T) {
+	t.Parallel()
+	load := paymentLoad{size: 31, rate: 40_000, hop: 10 * time.Millisecond, sync: Latency{3 * time.Millisecond, 4 * time.Millisecond}, duration: time.Second}
+	costs := measurePayments(t, load)
+	perPeerAndBlock := costs.blockRate * float64(load.size-1)
+	for name, test := range map[string]struct{ actual, limit float64 }{
+		"writes with votes":      {costs.voteWriteRate / perPeerAndBlock, 1.3},
+		"writes":                 {costs.writeRate / perPeerAndBlock, 1.9},
+		"signed requests":        {costs.requestRate / perPeerAndBlock, 1.3},
+		"hops in the median":     {float64(costs.p50) / float64(load.hop), 7},
+		"hops in the slowest 1%": {float64(costs.p99) / float64(load.hop), 8.5},
+	} {
+		if test.actual > test.limit {
+			t.Errorf("%s: %.2f, expected at most %.2f", name, test.actual, test.limit)
+		}
+	}
+}
+
 // BenchmarkSinglePayments reports simulated times and counts for the standard load; see journal/one-clock.md.
 func BenchmarkSinglePayments(b *testing.B) {
 	disk, fastDisk := Latency{2500 * time.Microsecond, 4 * time.Millisecond}, Latency{100 * time.Microsecond, 300 * time.Microsecond}
@@ -146,9 +169,14 @@ func BenchmarkSinglePayments(b *testing.B) {
 		{size: 31, rate: 400, hop: 10 * time.Millisecond, sync: disk},
 		{size: 31, rate: 400, sync: fastDisk},
 		{size: 31, rate: 40, hop: 10 * time.Millisecond, sync: disk},
+		{size: 31, rate: 40_000, hop: 10 * time.Millisecond, sync: disk, silentCount: 10},
+		{size: 100, rate: 40_000, hop: 10 * time.Millisecond, sync: disk},
+		{size: 100, rate: 40_000, hop: 10 * time.Millisecond, sync: disk, silentCount: 33},
+		{size: 100, rate: 40_000, sync: disk},
+		{size: 100, rate: 40_000, sync: disk, silentCount: 33},
 		{size: 7, rate: 15_000, hop: 50 * time.Millisecond, sync: disk},
 	} {
-		b.Run(fmt.Sprintf("size=%d,rate=%d,hop=%v,sync=%v", load.size, load.rate, load.hop, load.sync.Max), func(b *testing.B) {
+		b.Run(fmt.Sprintf("size=%d,rate=%d,hop=%v,sync=%v,silent=%d", load.size, load.rate, load.hop, load.sync.Max, load.silentCount), func(b *testing.B) {
 			load.duration = 2 * time.Second
 			var costs paymentCosts
 			for b.Loop() {
