@@ -18,18 +18,9 @@ type certificateRelay struct {
 	// awaited is the block of a prepare certificate that was relayed at relayedAt.
 	awaited   protocol.Sequence
 	relayedAt time.Duration
-	// awaitedRoutes are the routes of that certificate.
-	awaitedRoutes []relayRoute
-	// failedRelays holds the voters whose groups have sent no COMMIT for a certificate that they were to forward.
-	failedRelays []protocol.MemberID
 	// committedAt is when the last commit certificate was sent.
 	committedAt time.Duration
 	directUntil time.Duration
-}
-
-type relayRoute struct {
-	relay protocol.MemberID
-	group []protocol.MemberID
 }
 
 // mayRelayCertificates reports whether this replica, as the leader, uses relays under load.
@@ -44,13 +35,11 @@ func (e *Engine) getBlockInterval() time.Duration {
 	return e.tuning.BlockInterval
 }
 
-// findRelay returns the voter of group that forwards certificate: the next in turn that claims to vote and has not failed.
+// findRelay returns the voter of group that forwards certificate: the next in turn that claims to vote.
 func (e *Engine) findRelay(group []protocol.MemberID, certificate *protocol.Certificate) (relay protocol.MemberID, found bool) {
 	for offset := range uint64(len(group)) {
 		relay = group[(2*uint64(certificate.Block.Sequence)+uint64(certificate.Phase)+offset)%uint64(len(group))]
-		status := e.peers.GetStatus(relay)
-		isVoting := e.peers.IsReachable(relay) && status != nil && status.Voting
-		if isVoting && !slices.Contains(e.view.relay.failedRelays, relay) {
+		if status := e.peers.GetPeer(relay).Status; e.peers.IsReachable(relay) && status != nil && status.Voting {
 			return relay, true
 		}
 	}
@@ -68,19 +57,16 @@ func (e *Engine) relayCertificate(certificate *protocol.Certificate) bool {
 	if isFirstAfterIdle || !e.mayRelayCertificates() {
 		return false
 	}
-	var excluded []protocol.MemberID
-	var routes []relayRoute
-	for group := range slices.Chunk(e.committee.ListVoters(), e.tuning.CertificateGroupSize) {
-		if relay, found := e.findRelay(group, certificate); found {
-			excluded = append(excluded, group...)
-			routes = append(routes, relayRoute{relay: relay, group: group})
-			e.runtime.Send(relay, &protocol.CertificateRelay{Certificate: certificate, Receivers: group})
-		}
-	}
 	if certificate.Phase == protocol.PhasePrepare && state.awaited <= e.chain.GetCertifiedID().Sequence {
 		state.awaited = certificate.Block.Sequence
 		state.relayedAt = now
-		state.awaitedRoutes = routes
+	}
+	var excluded []protocol.MemberID
+	for group := range slices.Chunk(e.committee.ListVoters(), e.tuning.CertificateGroupSize) {
+		if relay, found := e.findRelay(group, certificate); found {
+			excluded = append(excluded, group...)
+			e.runtime.Send(relay, &protocol.CertificateRelay{Certificate: certificate, Receivers: group})
+		}
 	}
 	e.runtime.Broadcast(certificate, excluded...)
 	return true
@@ -97,38 +83,13 @@ func (e *Engine) HandleCertificateRelay(from protocol.MemberID, request *protoco
 	})
 }
 
-// listFailedRelays returns the relays of the awaited certificate in whose groups no receiver has sent its COMMIT.
-func (e *Engine) listFailedRelays() (relays []protocol.MemberID) {
-	tally := e.view.tallies[tallyKey{phase: protocol.PhaseCommit, sequence: e.view.relay.awaited}]
-	for _, route := range e.view.relay.awaitedRoutes {
-		hasVoted := func(voter protocol.MemberID) bool {
-			return voter != route.relay && voter != e.identity.Self && tally != nil && tally.Get(voter) != nil
-		}
-		if !slices.ContainsFunc(route.group, hasVoted) {
-			relays = append(relays, route.relay)
-		}
-	}
-	return relays
-}
-
-// checkRelays acts once a relayed prepare certificate has brought no commit certificate in time. It sends its highest
-// certificate directly, and stops using the relays that have failed. If they cannot explain the delay, it stops using any.
+// checkRelays sends directly once a relayed prepare certificate has brought no commit certificate in time.
 func (e *Engine) checkRelays() {
 	state, now := &e.view.relay, e.runtime.Now()
-	timeout := e.timing.StatusInterval()/2 + 2*e.timing.RoundTrip() + e.timing.WriteDelay()
-	if state.awaited <= e.chain.GetCertifiedID().Sequence || now-state.relayedAt <= timeout {
-		return
+	if state.awaited > e.chain.GetCertifiedID().Sequence && now-state.relayedAt > e.timing.StatusInterval()/2+2*e.timing.RoundTrip()+e.timing.WriteDelay() {
+		e.runtime.Mark("certificate_relays_failed")
+		state.awaited = 0
+		state.directUntil = now + directTimeouts*e.committee.BaseTimeout
+		e.runtime.Broadcast(e.highestCertificate)
 	}
-	failed := e.listFailedRelays()
-	state.failedRelays = append(state.failedRelays, failed...)
-	state.awaited = 0
-	e.runtime.Broadcast(e.highestCertificate)
-	isExplained := len(failed) > 0 && len(failed) < len(state.awaitedRoutes) && len(state.failedRelays) <= e.committee.VoterCount()/2
-	if isExplained {
-		e.runtime.Mark("certificate_relay_excluded")
-		return
-	}
-	e.runtime.Mark("certificate_relays_failed")
-	state.failedRelays = nil
-	state.directUntil = now + directTimeouts*e.committee.BaseTimeout
 }

@@ -117,24 +117,6 @@ func TestLeaderSendsCertificatesItselfIfRelaysDropThem(t *testing.T) {
 	})
 }
 
-// Every correct voter is needed, so one faulty relay leaves a certificate without a quorum of COMMITs.
-func TestLeaderKeepsItsCorrectRelaysBesideAllFaultyOnes(t *testing.T) {
-	const leader = 1
-	faulty := replicas{2, 5, 8, 11, 14, 17, 20, 23, 26, 29}
-	config := newCertificateRelayConfig()
-	config.Size, config.ClientCount, config.Byzantine = 31, 31, listScriptedByzantine(faulty...)
-	runSchedule(t, config, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(faulty...))
-		runSkewedLoad(s, 2*time.Second)
-		relayed := s.Record(MatchKinds(protocol.KindCertificateRelay).SentBy(leader))
-		if latencies, _ := runSkewedLoad(s, time.Second); slices.Max(latencies) > 50*time.Millisecond {
-			s.Failf("the slowest request took %v, expected at most 50 ms", slices.Max(latencies))
-		}
-		requireEqual(s, "whether the leader still uses relays", len(relayed.Matched) > 100, true)
-		requireEqual(s, "the number of relay failures", countMarks(s, "certificate_relays_failed"), 0)
-	})
-}
-
 func reportSkewedLoad(b *testing.B, s *Simulation) {
 	runSkewedLoad(s, 3*time.Second)
 	latencies, busiestLink := runSkewedLoad(s, 2*time.Second)
