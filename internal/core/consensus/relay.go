@@ -50,14 +50,16 @@ func (e *Engine) findRelay(group []protocol.MemberID, certificate *protocol.Cert
 // link then has room, and no later certificate would make up for one that a relay drops.
 func (e *Engine) relayCertificate(certificate *protocol.Certificate) bool {
 	state, now := &e.view.relay, e.runtime.Now()
-	isFirstAfterIdle := state.committedAt == 0 || now-state.committedAt > e.timing.StatusInterval()/2
+	// A pause that failed relays have caused must last until checkRelays notices it.
+	isAwaiting := state.awaited > e.chain.GetCertifiedID().Sequence
+	isFirstAfterIdle := !isAwaiting && (state.committedAt == 0 || now-state.committedAt > e.timing.StatusInterval()/2)
 	if certificate.Phase == protocol.PhaseCommit {
 		state.committedAt = now
 	}
 	if isFirstAfterIdle || !e.mayRelayCertificates() {
 		return false
 	}
-	if certificate.Phase == protocol.PhasePrepare && state.awaited <= e.chain.GetCertifiedID().Sequence {
+	if certificate.Phase == protocol.PhasePrepare && !isAwaiting {
 		state.awaited = certificate.Block.Sequence
 		state.relayedAt = now
 	}
