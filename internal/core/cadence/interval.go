@@ -37,7 +37,7 @@ func NewInterval(timing *peers.Timing, tuning *environment.Tuning) *Interval {
 }
 
 // ChooseNext returns the interval after a block with batches of originCount origins. It is at least configured.
-// alignsVotes is set if the followers broadcast their votes, and blocks follow each other without a pause.
+// alignsVotes asks for an interval at which the followers' broadcast votes share their writes.
 func (i *Interval) ChooseNext(configured time.Duration, originCount int, alignsVotes bool) time.Duration {
 	shortest := i.timing.GetShortestInterval(configured)
 	if i.tuning.PacingPercent == 0 {

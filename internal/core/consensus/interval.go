@@ -6,13 +6,18 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// busyOriginDivisor divides the voters into the number of origins in a block above which the leader aligns the votes. With
+// 31 voters that saves each 0.2 cores and costs 6 ms, which pays only once batches load the cores too. See journal/one-clock.md.
+const busyOriginDivisor = 3
+
 // startInterval announces the time until the leader's next partly filled block. It precedes the proposal of block.
 func (e *Engine) startInterval(block *protocol.Block) {
 	origins := map[protocol.MemberID]bool{}
 	for index := range block.Batches {
 		origins[block.Batches[index].Origin] = true
 	}
-	alignsVotes := e.shouldBroadcastVotes() && e.schedule.IsSteady()
+	hasManyOrigins := len(origins) > e.committee.VoterCount()/busyOriginDivisor
+	alignsVotes := hasManyOrigins && e.shouldBroadcastVotes() && e.schedule.IsSteady()
 	interval := e.blockInterval.ChooseNext(e.getBlockInterval(), len(origins), alignsVotes)
 	e.runtime.Broadcast(&protocol.NextProposal{Interval: interval})
 	e.schedule.RecordAnnouncement(interval, cadence.RouteLeader, 0)
