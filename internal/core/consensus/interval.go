@@ -33,7 +33,8 @@ func (e *Engine) HandleNextProposal(from protocol.MemberID, next *protocol.NextP
 	if e.shouldBroadcastVotes() {
 		route = cadence.RouteBroadcast
 	}
-	e.schedule.RecordAnnouncement(next.Interval, route, e.peers.GetDistance(from))
+	roundTrip := e.peers.GetDistance(from) + e.timing.QueueingDelay()
+	e.schedule.RecordAnnouncement(next.Interval, route, roundTrip)
 }
 
 // sampleLatency adds the time since the proposal of id, if that is known, to latency.
