@@ -40,3 +40,57 @@ next batch, counted from the Submit's arrival, so the distance between the two c
 the cores had to be saturated before it grew. Each origin in a block now adds 0.25 ms. With hops of 0.1 ms, that took the writes from 6,180 to 3,069 a second.
 
 **A test found** that a leader which repeats its announcement could hold back a COMMIT for ever. The wait now has a deadline from its start.
+
+## Real processes on one machine
+
+31 replicas with their gateways on 32 virtual cores, tmpfs, 40,000 payments a second for 7.5 to 9 s. The load generator takes another 3.3 cores, so the machine is
+saturated, and its latencies include waits for a core. Each cell lists the runs, as p50 / p99 in ms.
+
+| No delay | Before | One clock |
+|---|---|---|
+| Single payments | 93 / 793; 58 / 654; 53 / 501 | 55 / 515; 50 / 373; 42 / 521 |
+| Cores of all replicas | 20.9; 23.7; 24.7 | 21.6; 22.3; 23.1 |
+| 100 payments a call | 27 / 65; 17 / 31; 14 / 20 | 24 / 39; 19 / 28; 17 / 24 |
+
+Those p99 values come from the first two seconds, in which the generator opened its connections. Once it opened them beforehand, and with grouped checks, single payments had
+42 / 98 and 37 / 77.
+
+A patched build then held each received frame for 9.5 ms and slept 2.5 ms in each sync. Its extra timers inflate the cores.
+
+| Emulated round trips of 20 ms | Before | One clock |
+|---|---|---|
+| Single payments | 125 / 1,187; 123 / 633; 110 / 397 | 103 / 182; 103 / 245; 100 / 184 |
+| The same in a typical second after the start | 119 / 166; 119 / 164; 108 / 144 | 101 / 136; 101 / 132; 96 / 125 |
+| Cores of all replicas | 26.6; 26.7; 26.5 | 22.2; 22.3; 22.0 |
+| 100 payments a call, one run | 73 / 87 on 23.6 cores | 79 / 102 on 16.8 cores |
+
+**The last row is a trade-off,** of 6 ms against 0.2 cores a replica. With so few batches the cores have room, so the leader now aligns the votes only while over a third of the
+voters have a batch in its block. In the simulator, 400 requests a second then take 59.7 / 73.3 ms, against 63.8 / 77.3 with aligned votes and 57.8 / 70.1 before the one clock.
+
+| Also tried, one run each | Result |
+|---|---|
+| A client's lead of 1 ms in place of 2, and a margin at the leader of a tenth of the interval in place of a sixth | 108 / 215: more batches miss their proposal |
+| No batch leaves with the PREPARE | 107 / 249 |
+| 0.5 or 0.75 ms for each origin in place of 0.25, without delay | 3 to 4.6 cores less in all. The p50 was 38 to 82 ms, on a noisy host, so 0.25 stays |
+| The queueing delay is added to the round trip to the leader (kept) | In the simulator the p99 fell by 1 to 2.4 ms |
+
+## Signatures
+
+Without delay, signatures were 35% of a follower's profile with single payments: 16.5% for certificates and 17.5% for batches. A small batch has two, which cost 26 µs each alone and
+16 µs in a group. A follower now checks the small batches of one interval as one group. **I expected 7% of the CPU time and got 2%:** 22.7 to 22.3 cores with delay, and 23.8 to 23.4 without, in two pairs of runs each.
+The busiest firms' batches are relayed and still checked alone.
+
+**Not built: no check of the origin's signature on a direct batch.** A faulty origin and a faulty leader could then commit a batch that `viewsync verify` refuses.
+
+**Not built: no check of COMMITs that come from their signers.** It would save 65 checks of 0.35 to 0.5 ms a second, or 0.03 cores, and nothing while votes go to the leader. It needs a second kind of
+committed block, with no certificate. The safest form commits that way only below the highest prepare certificate, so that the last block of a run is always certified.
+
+## 100 voters
+
+The same simulation with 100 voters gives 93 / 138 ms, and 96 / 141 beside 33 that send no vote. Without delay the leader uses certificate relays: 39 / 59 ms, and 47 / 71 beside those 33, after its fallback to direct copies.
+
+**The longer interval exposed a bug in that fallback.** Failed relays paused the commits, the pause passed for an idle period, and the direct certificate that follows one ended the pause before its timeout.
+The leader thus kept its relays, with a p99 of 107 ms. It now sends directly only while no relayed certificate is outstanding.
+
+**Failed: excluding single relays.** The commit "Exclude single certificate relays that fail" blames the relay of each group that sends no COMMIT. Beside 33 faulty voters it gave 47 / 100 ms, and it
+still ended in the fallback, as it did with 10 of 31. I did not find out why.
