@@ -10,7 +10,8 @@ import (
 // 31 voters that saves each 0.2 cores and costs 6 ms, which pays only once batches load the cores too. See journal/one-clock.md.
 const busyOriginDivisor = 3
 
-// startInterval announces the time until the leader's next partly filled block. It precedes the proposal of block.
+// startInterval begins the time until the leader's next partly filled block. It precedes the proposal of block. After a
+// pause it announces nothing, because an origin would then wait for a proposal that is unlikely to come.
 func (e *Engine) startInterval(block *protocol.Block) {
 	origins := map[protocol.MemberID]bool{}
 	for index := range block.Batches {
@@ -19,8 +20,10 @@ func (e *Engine) startInterval(block *protocol.Block) {
 	hasManyOrigins := len(origins) > e.committee.VoterCount()/busyOriginDivisor
 	alignsVotes := hasManyOrigins && e.shouldBroadcastVotes() && e.schedule.IsSteady()
 	interval := e.blockInterval.ChooseNext(e.getBlockInterval(), len(origins), alignsVotes)
-	e.runtime.Broadcast(&protocol.NextProposal{Interval: interval})
 	e.schedule.RecordAnnouncement(interval, cadence.RouteLeader, 0)
+	if e.schedule.IsSteady() {
+		e.runtime.Broadcast(&protocol.NextProposal{Interval: interval})
+	}
 	e.blockPacer.StartInterval(interval)
 }
 
