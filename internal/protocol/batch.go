@@ -197,37 +197,17 @@ func (b *Batch) ListRequests() []*Request {
 }
 
 // VerifyBatch checks the origin's signature and every client signature.
-func (c *Committee) VerifyBatch(batch *Batch) error { return c.VerifyBatches([]*Batch{batch}) }
-
-// VerifyBatches is VerifyBatch for several batches, which is faster than one by one. Its error names none of them.
-func (c *Committee) VerifyBatches(batches []*Batch) (err error) {
-	checks := make([]signing.Check, 0, 2*len(batches))
-	for _, batch := range batches {
-		checks, err = c.appendOriginCheck(checks, batch)
-		if err != nil {
-			return err
-		}
-		checks, err = c.appendRequestChecks(checks, batch.ListRequests())
-		if err != nil {
-			return err
-		}
-	}
-	return c.verifyChecks(checks...)
+func (c *Committee) VerifyBatch(batch *Batch) error {
+	return c.verifyBatch(batch, batch.ListRequests())
 }
 
 // VerifyOriginSignature checks only the origin's signature.
-func (c *Committee) VerifyOriginSignature(batch *Batch) error {
-	checks, err := c.appendOriginCheck(nil, batch)
-	if err != nil {
-		return err
-	}
-	return c.verifyChecks(checks...)
-}
+func (c *Committee) VerifyOriginSignature(batch *Batch) error { return c.verifyBatch(batch, nil) }
 
-func (c *Committee) appendOriginCheck(checks []signing.Check, batch *Batch) ([]signing.Check, error) {
+func (c *Committee) verifyBatch(batch *Batch, requests []*Request) error {
 	if !c.IsVoter(batch.Origin) {
-		return nil, fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
+		return fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
 	}
 	check := signing.Check{Key: c.Members[batch.Origin].ReplicaKey, Digest: c.Statement(TagBatch, batch.contentDigest), Signature: batch.Signature}
-	return append(checks, check), nil
+	return c.verifyRequests([]signing.Check{check}, requests)
 }

@@ -74,22 +74,17 @@ func (c *Committee) SignRequests(requests []*Request, signer signing.Signer) {
 }
 
 // VerifyRequests checks that requests are whole runs, each signed by its key, which is not retired.
-func (c *Committee) VerifyRequests(requests []*Request) error {
-	checks, err := c.appendRequestChecks(nil, requests)
-	if err != nil {
-		return err
-	}
-	return c.verifyChecks(checks...)
-}
+func (c *Committee) VerifyRequests(requests []*Request) error { return c.verifyRequests(nil, requests) }
 
-func (c *Committee) appendRequestChecks(checks []signing.Check, requests []*Request) ([]signing.Check, error) {
+// verifyRequests verifies checks in the same call.
+func (c *Committee) verifyRequests(checks []signing.Check, requests []*Request) error {
 	for run := range ListRuns(requests) {
 		if err := c.checkRun(run); err != nil {
-			return nil, err
+			return err
 		}
 		checks = append(checks, c.newRequestCheck(run[len(run)-1], c.getRunStatement(run)))
 	}
-	return checks, nil
+	return c.verifyChecks(checks...)
 }
 
 func (c *Committee) checkRun(run Run) error {

@@ -1,5 +1,5 @@
 // Package cadence aligns the work of a replica with the proposals of its leader. Only the leader chooses an interval, and
-// announces it with each proposal of a steady load. docs/timing.md describes the rules. The package is deterministic and performs no I/O.
+// announces it with each proposal. docs/timing.md describes the rules. The package is deterministic and performs no I/O.
 package cadence
 
 import (
@@ -87,8 +87,8 @@ func (s *Schedule) IsSteady() bool {
 	return s.wasRegular && s.clock.Now()-s.announcedAt < 2*s.interval
 }
 
-// RecordAnnouncement takes the interval after which the leader proposes again. roundTrip is that to the leader.
-func (s *Schedule) RecordAnnouncement(interval time.Duration, route Route, roundTrip time.Duration) {
+// RecordAnnouncement takes the interval after which the leader proposes again. leaderDistance is the round trip to it.
+func (s *Schedule) RecordAnnouncement(interval time.Duration, route Route, leaderDistance time.Duration) {
 	now := s.clock.Now()
 	s.wasRegular = now-s.announcedAt < s.interval*3/2
 	s.interval = min(max(interval, 0), s.timing.GetMaxInterval())
@@ -103,7 +103,7 @@ func (s *Schedule) RecordAnnouncement(interval time.Duration, route Route, round
 	case s.sharesWrite:
 		s.sealAt = now + min(s.prepareDelay.GetMinimum(), s.interval/2)
 	default:
-		s.sealAt = now + s.interval - (roundTrip+s.interval/marginDivisor)%s.interval
+		s.sealAt = now + s.interval - (leaderDistance+s.interval/marginDivisor)%s.interval
 	}
 }
 

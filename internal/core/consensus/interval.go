@@ -10,8 +10,7 @@ import (
 // 31 voters that saves each 0.2 cores and costs 6 ms, which pays only once batches load the cores too. See journal/one-clock.md.
 const busyOriginDivisor = 3
 
-// startInterval begins the time until the leader's next partly filled block. It precedes the proposal of block. After a
-// pause it announces nothing, because an origin would then wait for a proposal that is unlikely to come.
+// startInterval announces the time until the leader's next partly filled block. It precedes the proposal of block.
 func (e *Engine) startInterval(block *protocol.Block) {
 	origins := map[protocol.MemberID]bool{}
 	for index := range block.Batches {
@@ -20,10 +19,8 @@ func (e *Engine) startInterval(block *protocol.Block) {
 	hasManyOrigins := len(origins) > e.committee.VoterCount()/busyOriginDivisor
 	alignsVotes := hasManyOrigins && e.shouldBroadcastVotes() && e.schedule.IsSteady()
 	interval := e.blockInterval.ChooseNext(e.getBlockInterval(), len(origins), alignsVotes)
+	e.runtime.Broadcast(&protocol.NextProposal{Interval: interval})
 	e.schedule.RecordAnnouncement(interval, cadence.RouteLeader, 0)
-	if e.schedule.IsSteady() {
-		e.runtime.Broadcast(&protocol.NextProposal{Interval: interval})
-	}
 	e.blockPacer.StartInterval(interval)
 }
 
@@ -36,8 +33,7 @@ func (e *Engine) HandleNextProposal(from protocol.MemberID, next *protocol.NextP
 	if e.shouldBroadcastVotes() {
 		route = cadence.RouteBroadcast
 	}
-	roundTrip := e.peers.GetDistance(from) + e.timing.QueueingDelay()
-	e.schedule.RecordAnnouncement(next.Interval, route, roundTrip)
+	e.schedule.RecordAnnouncement(next.Interval, route, e.peers.GetDistance(from))
 }
 
 // sampleLatency adds the time since the proposal of id, if that is known, to latency.

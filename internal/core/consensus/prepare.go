@@ -150,8 +150,6 @@ func (e *Engine) prepareNextBlock() bool {
 	e.persistVotes(func() {
 		e.sendVote(protocol.PhasePrepare, id)
 		e.schedule.RecordPrepareSent(entry.ProposedAt)
-		// On a long distance, the batches of the next proposal are already here.
-		e.lanes.CheckGroup()
 	})
 	return true
 }

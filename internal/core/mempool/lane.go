@@ -32,8 +32,6 @@ type Item struct {
 
 	verification verification
 	receivedAt   time.Duration
-	// isGrouped is set while the item is unverified and waits in Lanes.group.
-	isGrouped bool
 	// isFromOrigin is set if the origin sent or signed the batch, and so is quarantined if it is invalid.
 	isFromOrigin bool
 	// isFetched is set if the batch came in a LaneResponse, and isRelayed if this replica sent it through a relay.

@@ -41,9 +41,6 @@ type Lanes struct {
 	committedWeight float64
 	congestedUntil  time.Duration
 	requestIndex    requestIndex
-	// group holds the batches whose signatures will be checked together. New ones join it while isGrouping is set.
-	group      []*Item
-	isGrouping bool
 }
 
 // receiver is the state in a member's last Inventory, which arrived at statedAt.
@@ -204,7 +201,7 @@ func (l *Lanes) insert(item *Item) {
 		lane.limitWeight(maxWeight, nil, nil)
 	}
 	if lane.hasNewItems = true; isCurrent && lane.find(item.Position) == item && (l.isLeader || len(lane.items) <= maxPrecheckedBatches) {
-		l.scheduleCheck(item)
+		l.IsChecked(item)
 	}
 }
 
@@ -270,9 +267,6 @@ func (l *Lanes) isVerifier(item *Item) bool {
 // requireVerified reports whether the signatures of item are known to be valid, and starts the check
 // if it has not begun.
 func (l *Lanes) requireVerified(item *Item) bool {
-	if item.isGrouped {
-		l.CheckGroup()
-	}
 	if item.verification != unverified {
 		return item.verification == verified
 	}

@@ -45,7 +45,6 @@ type Instance struct {
 	identity  *protocol.Identity
 	isRetired bool
 
-	schedule     *cadence.Schedule
 	pacemaker    *pacemaker.Pacemaker
 	lanes        *mempool.Lanes
 	availability *mempool.Availability
@@ -105,8 +104,8 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	i.lanes = mempool.NewLanes(runtime, config.Peers, config.Verifier, config.Tuning)
 	i.disseminator = mempool.NewDisseminator(i.lanes)
 	i.availability = mempool.NewAvailability(i.lanes)
-	i.schedule = cadence.NewSchedule(runtime, timing, config.Tuning)
-	i.origin = mempool.NewOrigin(identity, i.schedule, i.availability, i.disseminator)
+	schedule := cadence.NewSchedule(runtime, timing, config.Tuning)
+	i.origin = mempool.NewOrigin(identity, schedule, i.availability, i.disseminator)
 	i.requests = mempool.NewHeaderRequests(config.Peers.QuorumClock(), identity.Committee, config.Verifier)
 	i.approvals = newApprovals(runtime, identity, config.Peers, config.Verifier, i.requests)
 	config.Chain.SetBatchSource(i)
@@ -114,7 +113,7 @@ func newInstance(config Config, identity *protocol.Identity, startEngine func(*c
 	engineConfig := consensus.Config{
 		Runtime: runtime, Identity: identity, Tuning: config.Tuning, Peers: config.Peers, Verifier: config.Verifier,
 		Chain: config.Chain, Log: config.Log, Votes: config.Votes, Evidence: config.Evidence, Lanes: i.lanes, Requests: i.requests,
-		Schedule: i.schedule, MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
+		Schedule: schedule, MayVote: config.Startup.MayVote, OnViewEntered: i.enterView,
 	}
 	i.Engine = consensus.NewEngine(engineConfig)
 	startEngine(i.Engine)
@@ -153,7 +152,6 @@ func (i *Instance) Advance() {
 			i.sendInventory(voter)
 		}
 	}
-	i.lanes.SetGrouping(i.schedule.IsSteady())
 	i.origin.Advance()
 	if i.selector != nil {
 		i.selector.SetLate(i.pacemaker.IsLate())

@@ -21,8 +21,8 @@ func newUnregisteredRequest(s *Simulation, key protocol.KeyID, number uint64, ki
 
 // Every bound grows with the timeout, which is 12 log writes on slow disks. The censor chooses the size of the writes.
 func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T) {
-	const censor, slowDiskRate = 1, 3_000_000
-	for _, diskRate := range []int{slowDiskRate, 8_000_000} {
+	const censor = 1
+	for _, diskRate := range []int{3_000_000, 8_000_000} {
 		t.Run(strconv.Itoa(diskRate), func(t *testing.T) {
 			config := newSkewedConfig(4, true)
 			config.Byzantine = listScriptedByzantine(censor)
@@ -54,10 +54,7 @@ func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T)
 				// With f = 1 and no epoch change, the bound is 1.42 s for the default timeout.
 				checkWait(t, request, timeout*1420/500)
 				requireEqual(s, "the view", s.GetView(), 2)
-				// On the faster disks, about one seed in ten happens to meet the ordinary bound.
-				if diskRate == slowDiskRate {
-					knownbug.ExpectFailure(t, "R271", func(t testing.TB) { checkPaymentBound(t, request) })
-				}
+				knownbug.ExpectFailure(t, "R271", func(t testing.TB) { checkPaymentBound(t, request) })
 			})
 		})
 	}
