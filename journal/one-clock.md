@@ -52,10 +52,10 @@ saturated, and its latencies include waits for a core. Each cell lists the runs,
 | Cores of all replicas | 20.9; 23.7; 24.7 | 21.6; 22.3; 23.1 |
 | 100 payments a call | 27 / 65; 17 / 31; 14 / 20 | 24 / 39; 19 / 28; 17 / 24 |
 
-Those p99 values come from the first two seconds, in which the generator opened its connections. Once it opened them beforehand, and with grouped checks, single payments had
-42 / 98 and 37 / 77.
+Those p99 values come from the first two seconds, in which the generator opened its connections. Once it opened them beforehand, single payments had
+43 / 211 and 38 / 100, and 42 / 98 and 37 / 77 with the grouped checks below.
 
-A patched build then held each received frame for 9.5 ms and slept 2.5 ms in each sync. Its extra timers inflate the cores.
+A patched build then held each received frame for 9.5 ms and slept 2.5 ms in each sync. Its extra timers inflate the cores. The second column includes the grouped checks.
 
 | Emulated round trips of 20 ms | Before | One clock |
 |---|---|---|
@@ -65,20 +65,24 @@ A patched build then held each received frame for 9.5 ms and slept 2.5 ms in eac
 | 100 payments a call, one run | 73 / 87 on 23.6 cores | 79 / 102 on 16.8 cores |
 
 **The last row is a trade-off,** of 6 ms against 0.2 cores a replica. With so few batches the cores have room, so the leader now aligns the votes only while over a third of the
-voters have a batch in its block. In the simulator, 400 requests a second then take 59.7 / 73.3 ms, against 63.8 / 77.3 with aligned votes and 57.8 / 70.1 before the one clock.
+voters have a batch in its block. In the simulator, 400 requests a second then take 59.9 / 75.7 ms, against 63.8 / 77.3 with aligned votes and 57.8 / 70.1 before the one clock.
 
 | Also tried, one run each | Result |
 |---|---|
 | A client's lead of 1 ms in place of 2, and a margin at the leader of a tenth of the interval in place of a sixth | 108 / 215: more batches miss their proposal |
 | No batch leaves with the PREPARE | 107 / 249 |
 | 0.5 or 0.75 ms for each origin in place of 0.25, without delay | 3 to 4.6 cores less in all. The p50 was 38 to 82 ms, on a noisy host, so 0.25 stays |
-| The queueing delay is added to the round trip to the leader (kept) | In the simulator the p99 fell by 1 to 2.4 ms |
+| The queueing delay is added to the round trip to the leader | In the simulator the p99 fell by 1 to 2.4 ms |
+| No announcement after a pause | In the simulator, 0.4 / 0.8 ms less at 400 requests a second |
 
 ## Signatures
 
 Without delay, signatures were 35% of a follower's profile with single payments: 16.5% for certificates and 17.5% for batches. A small batch has two, which cost 26 µs each alone and
-16 µs in a group. A follower now checks the small batches of one interval as one group. **I expected 7% of the CPU time and got 2%:** 22.7 to 22.3 cores with delay, and 23.8 to 23.4 without, in two pairs of runs each.
-The busiest firms' batches are relayed and still checked alone.
+16 µs in a group. I let a follower check the small batches of one interval as one group. **I expected 7% of the CPU time and got 2%:** 22.7 to 22.3 cores with delay, and 23.8 to 23.4 without, in two pairs of runs each.
+The busiest firms' batches are relayed and were still checked alone.
+
+**Reverted,** together with the last two rows of the table above, by the commit "Revert three small gains of the one clock". With all three, a rejoin on a thin link exceeded its bound on
+duplicates under 4 of 12 seeds, against 1 of 12 without. That may be chance, but the gains were too small to find out.
 
 **Not built: no check of the origin's signature on a direct batch.** A faulty origin and a faulty leader could then commit a batch that `viewsync verify` refuses.
 
@@ -94,3 +98,15 @@ The leader thus kept its relays, with a p99 of 107 ms. It now sends directly onl
 
 **Failed: excluding single relays.** The commit "Exclude single certificate relays that fail" blames the relay of each group that sends no COMMIT. Beside 33 faulty voters it gave 47 / 100 ms, and it
 still ended in the fallback, as it did with 10 of 31. I did not find out why.
+
+## Fault tests that depend on their seed
+
+Any change of timing redraws the simulator's random numbers, and these tests then pass or fail by chance. The counts are from neighboring seeds, before the one clock unless stated.
+
+| Test | Seeds that fail |
+|---|---|
+| The schedule `rejoin_2_mbit` | 2 of 12 take over 10 s |
+| The schedule `rejoin_4_mbit` | 1 of 12 takes 15 to 17 s. In the trace that I read, a faulty origin's pushes were 600 batches late, and the rejoiner installed one snapshot after another |
+| The schedule `p99_slow_uplink` | 4 of 12 show R15, with the one clock |
+| `TestReplayFillsAThinLinkWithoutDuplicates`, 4 replicas | 1 of 12, with the one clock |
+| `TestOnsetOfPacketLossReplacesNoLeader`, which runs 100 | 1 of 1,500 before, and 5 of 1,500 with the one clock. The simulator counts the announcement as a packet of its own, which may explain that |
