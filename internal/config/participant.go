@@ -71,9 +71,9 @@ func (c *Cluster) GetGenesisMember(id int) Replica {
 	return c.Participants[id-len(c.Replicas)]
 }
 
-// GetGenesisMemberPath returns the directory of a member below CountGenesisMembers, in one that Initialize wrote.
+// GetGenesisMemberPath returns the directory of a member in one that Initialize wrote. A later member counts as a replica.
 func (c *Cluster) GetGenesisMemberPath(clusterDirectory string, id int) string {
-	if id < len(c.Replicas) {
+	if id < len(c.Replicas) || id >= c.CountGenesisMembers() {
 		return GetReplicaPath(clusterDirectory, id)
 	}
 	return filepath.Join(clusterDirectory, "participant-"+strconv.Itoa(id))
