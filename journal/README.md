@@ -5,6 +5,8 @@ Each page records one design decision: the problem, the options with their numbe
 
 ## Ordering and timing
 
+- [One clock, and one write a tick](one-clock.md)
+- [The peak: flow control, windows and intervals](peak.md)
 - [Where the protocol departs from the first design](protocol-design.md)
 - [Reading the protocol against the code](protocol-review.md)
 - [Bounds on the view timeout and the round trip](adaptive-timing.md)
@@ -47,6 +49,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 ## Members and versions
 
+- [Participants](participants.md)
 - [Epochs](epochs.md)
 - [Stored history was judged by the wrong epoch](epochs-in-stored-history.md)
 - [Deciding epoch changes](governance.md)
@@ -67,6 +70,9 @@ Each page records one design decision: the problem, the options with their numbe
 
 ## Execution and ledger
 
+- [Acceptance: reserve, decide, record](acceptance.md)
+- [Execution after staging: cache misses and packed accounts](execution-cache-misses.md)
+- [Staged execution and one hash pass](staged-execution.md)
 - [Account table and snapshots](ledger.md)
 - [Version 2 of the ledger](ledger-version-2.md)
 - [Bounding the cost of execution by weight](execution-cost.md)
@@ -82,6 +88,11 @@ Each page records one design decision: the problem, the options with their numbe
 
 ## Gateways and clients
 
+- [Review of the envelope](envelope-review.md)
+- [Backlogs, and the replica's priority over its gateway](gateway-priority.md)
+- [The payment stream](payment-stream.md)
+- [Private details](private-details.md)
+- [Single payments in groups](single-calls-in-groups.md)
 - [Exactly once by payment ID](gateway-outbox.md)
 - [Refusals as ordered records](refusal-records.md)
 - [One rule for payment IDs](identifiers.md)
@@ -113,6 +124,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 ## Measurements
 
+- [The cost of each command](command-costs.md)
 - [Baseline](baseline.md)
 - [Realistic load](realistic-load.md)
 - [Benchmarks that resemble use, and delay without netem](comparative-benchmarks.md)

@@ -10,3 +10,21 @@ The two required targets are defined for 4 cores a firm and round trips of 20 ms
 2. Is the peak twice that of v0.4.0? If not, which thread or window limits it when CPU time is not shared?
 
 The smallest cluster that answers them has 31 machines with 4 cores. Fewer replicas would change the number of messages, the quorum and the busiest firm's share.
+
+## The first attempt answered neither
+
+Build dda327ea and v0.4.0 ran once each on 31 machines with 4 cores, round trips of 20 ms and links of 2 Gbit/s, for 20 s after 5 s of warm-up.
+The hosts withheld up to 64% of a machine's CPU time (steal time), and the network's tunnels used another 0.2 to 0.5 cores.
+
+| Run | Result | Steal time on the busiest firm's machine |
+|---|---|---|
+| Single payments, dda327ea | 127 / 3,056 ms at p50 / p99; 37,207 refused; median replica 0.81 cores | 56% |
+| Single payments, v0.4.0 | 228 / 4,114 ms; 85,036 refused; 0.97 cores | 5% |
+| Batches of 100, dda327ea | 113 / 210 ms; 0.57 cores | 5% |
+| Peak, v0.4.0 | 347,000/s, with six replicas behind | 1% |
+| Peak, dda327ea | No result: the cluster had no quorum | |
+| Peak with one firm at 29%, dda327ea | No result: a generator addressed other members' gateways on its own loopback interface | |
+
+In the run without a quorum, a replica with an empty disk fetched a snapshot of block 1,183, so a replica of the previous run was probably still up.
+The runs used the same keys and ports, a few seconds apart. That cause is not confirmed. A second attempt needs new keys for each run, one member's
+sessions for each generator under skewed load, and machines with little steal time.
