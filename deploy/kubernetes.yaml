@@ -1,4 +1,4 @@
-# One firm's replica. Copy its directory into the volume before the first start; see docs/packages.md.
+# One firm's replica. Copy its directory into the volume before the first start; see docs/operating/packages.md.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

@@ -29,7 +29,7 @@ func hasHeading(content []byte, anchor string) bool {
 
 func TestLinksResolve(t *testing.T) {
 	var pages []string
-	for _, directory := range []string{".", "docs", "examples", "journal", "journal/bugs"} {
+	for _, directory := range []string{".", "docs", "docs/*", "examples", "journal", "journal/bugs"} {
 		paths, err := filepath.Glob(filepath.Join(*documentationRoot, directory, "*.md"))
 		if err != nil || len(paths) == 0 {
 			t.Fatalf("found no page in %s: %v", directory, err)

@@ -14,7 +14,7 @@ func TestRenumberingBlocksTheAccountsOfAFormerMemberWithACurrentName(t *testing.
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("python3 is not installed")
 	}
-	page, err := os.ReadFile("../docs/deployment.md")
+	page, err := os.ReadFile("../docs/operating/deployment.md")
 	require.NoError(t, err)
 	_, script, _ := strings.Cut(string(page), "```python\n")
 	script, _, _ = strings.Cut(script, "```")

@@ -68,5 +68,5 @@ The target, a p99 of 300 ms at 40,000 a second on 31 machines, is not measured. 
 ## Tests
 
 The checker's ledger has a second implementation that leaves reserved amounts in the balance, and both agree on 200 random histories with departures. The
-[instant run](../docs/client-record.md#instant-payments) found no violation in the product in fifteen runs of 6 to 20 s, six of them with key rotations and settlement accounts. Its first failures were its own: it read a lookup's missing
+[instant run](../docs/internals/client-record.md#instant-payments) found no violation in the product in fifteen runs of 6 to 20 s, six of them with key rotations and settlement accounts. Its first failures were its own: it read a lookup's missing
 `repeated` as false, and did not allow `future_date` for yesterday's date, which a halt can cause when a day lasts a second.

@@ -56,7 +56,7 @@ A key that is found proves that the account's bytes are valid, so the decoder ch
 The longest block while the index grows takes 10 ms at 30 million accounts and 16 ms at 100 million (`BenchmarkLongestPause`, one run; 580 ms before). The activation of version 5 still scans
 all accounts in one block. Checking IBANs eight characters at a time took a generated genesis from 473–539 to 378–454 ns an account.
 
-[State sync](../docs/state-sync.md#the-start) has the rejoins with opened accounts. An empty disk received 126 MB/s at both sizes, from three peers. With all four replicas and the load on four busy cores,
+[State sync](../docs/internals/state-sync.md#the-start) has the rejoins with opened accounts. An empty disk received 126 MB/s at both sizes, from three peers. With all four replicas and the load on four busy cores,
 30 million accounts took 1.0 s after a pause, 5.0 s after a crash and **12.1 s with an empty disk**; a run beside a compiler took 0.8, 9.7 and 14.3 s.
 
 ## The gateway's stores

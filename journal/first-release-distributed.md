@@ -219,5 +219,5 @@ viewsync-chaos check --dir cluster/replica-0 replica-*.json client-*.json
 ```
 
 A shard opens one connection to every replica for each member that it sends as. With 301 replicas and
-a limit of 20,000 open files, 3 shards were too few and 15 were enough. See also [bench](../docs/bench.md) and
-[fault testing](../docs/testing.md#runs-on-separate-machines).
+a limit of 20,000 open files, 3 shards were too few and 15 were enough. See also [bench](../docs/internals/bench.md) and
+[fault testing](../docs/internals/testing.md#runs-on-separate-machines).

@@ -134,7 +134,7 @@ The rate at which each stage alone would use up the machine, from unit costs, wi
 | `verify` | 0.04 | 1.2 | 11 | 2,100 |
 
 In the large run, p50 / p99 were 5.2 / 9.1 ms through the Go client at 400,000/s and 5.4 / 8.8 ms through one gateway at 40,000/s.
-[api.md](../docs/api.md#performance) has more of the gateway's figures, and the [journal](commands.md) the remaining bottlenecks.
+[api.md](../docs/integrating/api.md#performance) has more of the gateway's figures, and the [journal](commands.md) the remaining bottlenecks.
 
 ## Run the suite
 
@@ -159,7 +159,7 @@ stopped before the disk is full. On disk the overload writes about 40 GB; on tmp
 | `overload` | 15 s at twice the sustained peak |
 | `failover` | A leader kill at 80% of the sustained peak, with a plot |
 | `rejoin` | f followers after cuts and restarts of each of `--outages`, with a plot |
-| `faults` | The [scenario files](../docs/testing.md) in `--scenarios` |
+| `faults` | The [scenario files](../docs/internals/testing.md) in `--scenarios` |
 
 `--replicas`, `--accounts`, `--rate`, `--peak` and `--time-scale` scale all parts but `faults`. `--idle-time`, 8 s by default, lets a
 throttled disk recover from the 4 GB of genesis snapshots before a load starts.

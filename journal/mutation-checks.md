@@ -2,7 +2,7 @@
 
 Random seeds caught none of three broken safety rules in 2,500 runs ([simulator-findings.md](simulator-findings.md)),
 so a passing run said little about them. Each execution that broke an earlier design became a script
-([docs/rule-coverage.md](../docs/rule-coverage.md)), and then 71 rules were broken one at a time.
+([docs/rule-coverage.md](../docs/internals/rule-coverage.md)), and then 71 rules were broken one at a time.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # Participants
 
-The goal: 1,000 member firms, of which tens run a replica. [The manual](../docs/participants.md) has the behavior, limits and figures.
+The goal: 1,000 member firms, of which tens run a replica. [The manual](../docs/operating/participants.md) has the behavior, limits and figures.
 
 ## Decisions
 

@@ -17,7 +17,7 @@ keep that replica busy without leaving it behind.
 fell to 5 MiB/s at once, or about 64,000 payments a second. The start of a cluster counted as an absence, so a short benchmark ran mostly in the second regime.
 A replica's own lag did not count at its own origin.
 
-The share of the unlimited rate is now a function of the longest lag in seconds ([timing.md](../docs/timing.md#headroom-for-a-rejoin)).
+The share of the unlimited rate is now a function of the longest lag in seconds ([timing.md](../docs/internals/timing.md#headroom-for-a-rejoin)).
 The runs have four replicas on four shared cores, one of them on a core that it shares with a busy loop, and 15 s of a closed loop. Each cell is one run.
 
 | Rule | Slow replica at about 0.75 of the others | At about 0.55 |

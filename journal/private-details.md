@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every member could export every other member's references (X1010), and a pacs.008 lost its names and addresses. [privacy.md](../docs/privacy.md) describes what was built.
+Every member could export every other member's references (X1010), and a pacs.008 lost its names and addresses. [privacy.md](../docs/integrating/privacy.md) describes what was built.
 The budget was 15% more CPU time for the standard load, no further round trip for a typical payment, and no new key file.
 
 ## Cost

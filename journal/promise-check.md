@@ -140,7 +140,7 @@ with their landed forms: 10 have the same schedule and assertion, and the other 
 | 199d4c9: the proof of a bare quorum repeats if the voters change during it | Yes: it had stopped a voter that the new epoch needs | As strict: the new epoch's bare quorum has the same timeouts |
 | 44437f5: the time checker also accepts a timeout that has just been reset | Yes: it read the timeout after the voter's decision | Accepted: the exception lasts two write delays and a tick |
 | 5a1348d, 58790a4: a test's name; the fetch flood asks for full responses | Yes: the responses were empty | The same seeds; stricter |
-| e79613a: the search's bound on the commit gap at f = 10 is 8.2 s + 47 R, from 7.6 s, and up to 2 s more after an outage; a lost disk gets 0.5 s more | Partly: the sum had no round trips and no correct leader | **Weaker.** The added terms are those of [timing.md](../docs/timing.md#bounds), but 0.5 s of the gap and the lost disk's 0.5 s pay for the grace periods of 7c10dbd, so the worst case itself got longer |
+| e79613a: the search's bound on the commit gap at f = 10 is 8.2 s + 47 R, from 7.6 s, and up to 2 s more after an outage; a lost disk gets 0.5 s more | Partly: the sum had no round trips and no correct leader | **Weaker.** The added terms are those of [timing.md](../docs/internals/timing.md#bounds), but 0.5 s of the gap and the lost disk's 0.5 s pay for the grace periods of 7c10dbd, so the worst case itself got longer |
 | 82156e9, 5f8fb5d: the gap of one block is made by one raw request, with a base timeout of 2 s | Yes: one request could make several blocks | Accepted. It no longer sees a needless view change at the default timeout, which the scenario `one-behind` still forbids |
 | ce80e36, 9915b0a: lost connections are chosen by address; an uncapped link carries 30 MB | Yes: it assumed the order of handshakes; a scheduling delay looked like a cap | As strict: the same assertions and rate |
 | cae0af5: a misbehaving client's first round may end after the scenario | Yes | Accepted: a conclusive round is still required |

@@ -1,7 +1,7 @@
 # Protocol version 5
 
 Version 5 adds [cancellations and refusal records](record-encoding.md), a tighter transfer, deadlines, envelopes, settlement accounts, acceptance, participants and one hash pass.
-This page allocates their bytes, and keeps the options that were weighed before they were built. The layouts are in [the ledger](../docs/ledger.md#encoding) and [receipts](../docs/receipts.md).
+This page allocates their bytes, and keeps the options that were weighed before they were built. The layouts are in [the ledger](../docs/concepts/ledger.md#encoding) and [receipts](../docs/integrating/receipts.md).
 None of the rules has been model-checked, and no cryptographer has reviewed the envelope.
 
 ## Rules for every part
@@ -42,11 +42,11 @@ The measured 4.2 s for an empty disk then scale to 6.6 s. That is arithmetic, an
 
 ## 2. Deadline
 
-Only [block time](block-time.md) decides whether a payment has [expired](../docs/deadlines.md), so every replica agrees without a clock of its own.
+Only [block time](block-time.md) decides whether a payment has [expired](../docs/integrating/deadlines.md), so every replica agrees without a clock of its own.
 
 ## 3. Envelope
 
-The [built construction](../docs/privacy.md#encryption) has the overhead of the last two rows below. It differs from the plan in two ways: it uses ChaCha20-Poly1305 under a hash
+The [built construction](../docs/integrating/privacy.md#encryption) has the overhead of the last two rows below. It differs from the plan in two ways: it uses ChaCha20-Poly1305 under a hash
 that commits to the key, and the members' gateway keys in place of a list of encryption keys in the ledger. Using a signing key for both is the point that most needs a review.
 
 | Construction | Overhead, bytes | Standard load, bytes | µs to seal 32 bytes, three runs |
@@ -61,7 +61,7 @@ Padding to 8, 16 or 32 bytes gives 101.8, 105.2 or 107.5. The sizes assume 3 byt
 
 ## 4. Settlement accounts
 
-A transfer names a [mapped bank code](../docs/settlement-accounts.md), and the IBAN is in its envelope. A gateway compares a resend on the plaintext, since the form can differ between two attempts.
+A transfer names a [mapped bank code](../docs/integrating/settlement-accounts.md), and the IBAN is in its envelope. A gateway compares a resend on the plaintext, since the form can differ between two attempts.
 
 | Question | Choice | Why |
 |---|---|---|

@@ -24,7 +24,7 @@ caller tells them apart, and a redirect is the round trip that HTTP libraries ma
 3. A refused row is signed as its record, in its position. No later row of the batch executes without it. A retry repeats the refusals that follow the batch's sequence.
 4. Tokens below a floor are stale. The floor rises when records expire, and at a takeover from v0.4.0, whose 404s have no record.
 
-[The model](../docs/model.md) checks them.
+[The model](../docs/internals/model.md) checks them.
 
 ## Decisions
 

@@ -23,7 +23,7 @@ recoveries cost f+1 views each ([R681](bugs/r681-feigned-recoveries.md)). Three 
 
 The fact that v0.4.0 inferred from claims is whether a quorum has voted. Only signed votes prove that, and only the leader received them. In a view with more than
 three doublings, votes and claims now go to every voter, followers relay stalled proposals, and a follower with a quorum of claims sends the leader a draft of the NEW-VIEW.
-[The timing page](../docs/timing.md#backoff) has the rules. The voted `base_timeout` scales the maximum, so no parameter was added.
+[The timing page](../docs/internals/timing.md#backoff) has the rules. The voted `base_timeout` scales the maximum, so no parameter was added.
 
 The draft is needed for liveness. A Byzantine voter can send its claim to the followers and not to the leader. They would then stop waiting for the slow voter, while the correct leader still had to.
 It is safe because the leader verifies it as any follower verifies a NEW-VIEW, and starts a view at most once.

@@ -4,7 +4,7 @@
  * Replicas 0 to 2 are correct. The fourth lies: it is taken to have signed every statement, so two correct
  * signatures make a quorum. Any block may be proposed, as if every leader lied, and any view may be left at any
  * time. Signed statements are kept in sets for ever, which covers delay, loss, duplication and replay.
- * docs/model.md maps the actions to the code.
+ * docs/internals/model.md maps the actions to the code.
  *
  * Bounds: VIEW_COUNT, BLOCK_COUNT (at most 7), DISK_LOSS (0 or 1), EPOCH_COUNT (1 or 2).
  */

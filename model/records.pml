@@ -1,5 +1,5 @@
 /*
- * Cancellation and the ordered records of a gateway, for one payment or one account. docs/model.md lists the rules.
+ * Cancellation and the ordered records of a gateway, for one payment or one account. docs/internals/model.md lists the rules.
  *
  * A violation involves one late copy and one response that fences it, so the model tracks one of each. A proxy may
  * deliver the tracked copy at any time, and any number of times. Other requests are unlimited in number and always have

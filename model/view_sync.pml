@@ -4,7 +4,7 @@
  *
  * Before the heal, deadlines expire at will and any message may arrive or not. After it, the liar is silent, no
  * deadline expires, and correct replicas exchange what they hold until nothing changes. They must then share one
- * entered and one installed view. docs/model.md maps the actions to the code.
+ * entered and one installed view. docs/internals/model.md maps the actions to the code.
  *
  * Bound: VIEW_COUNT (at most 7).
  */

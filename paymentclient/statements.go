@@ -28,7 +28,7 @@ const (
 	maxPartSize = 16 << 20
 )
 
-// StatementFormat is one of the formats of docs/statements.md.
+// StatementFormat is one of the formats of docs/integrating/statements.md.
 type StatementFormat string
 
 // The formats of a statement.

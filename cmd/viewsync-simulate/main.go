@@ -1,5 +1,5 @@
 // Command viewsync-simulate runs a range of simulator seeds on several cores and reports what they
-// covered. docs/simulator.md describes it.
+// covered. docs/internals/simulator.md describes it.
 package main
 
 import (

@@ -19,7 +19,7 @@ func runGoList(t *testing.T, arguments ...string) string {
 	return string(output)
 }
 
-// The rules are those of docs/architecture.md, and cover indirect imports.
+// The rules are those of docs/internals/architecture.md, and cover indirect imports.
 func TestImportRules(t *testing.T) {
 	const testingPackages = `internal/testing/|.*test$`
 	const orderingPackages = `internal/core/(ordering|consensus|mempool|pacemaker)`

@@ -16,9 +16,9 @@ func TestDocumentedScriptRenumbersAnExportAfterARemoval(t *testing.T) {
 	t.Parallel()
 	interpreter, err := exec.LookPath("python3")
 	if err != nil {
-		t.Skip("the script of docs/deployment.md needs python3:", err)
+		t.Skip("the script of docs/operating/deployment.md needs python3:", err)
 	}
-	manual, err := os.ReadFile("../../docs/deployment.md")
+	manual, err := os.ReadFile("../../docs/operating/deployment.md")
 	require.NoError(t, err)
 	script := regexp.MustCompile("(?s)## Renumber exported accounts.*?```python\n(.*?)```").FindStringSubmatch(string(manual))[1]
 

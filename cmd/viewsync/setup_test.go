@@ -14,7 +14,7 @@ import (
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
 
-// formCluster follows docs/deployment.md. Only descriptors leave the firms' directories, and only public
+// formCluster follows docs/operating/deployment.md. Only descriptors leave the firms' directories, and only public
 // files enter them. It returns those directories and the assembler's.
 func formCluster(t *testing.T, firmCount int, accounts string) (firmDirectories []string, assemblerDirectory string) {
 	basePort := reserveBasePort(t, firmCount)

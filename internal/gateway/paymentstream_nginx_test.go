@@ -24,7 +24,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(*testing.T, *scriptedCluster, 
 	}
 }
 
-// startStreamingNginx puts the configuration of docs/payment-stream.md in front of c.
+// startStreamingNginx puts the configuration of docs/integrating/payment-stream.md in front of c.
 func (c *caller) startStreamingNginx(cluster *scriptedCluster) {
 	settings := &c.gateway.directory.Settings
 	upstream := "grpc://" + settings.Listen.Gateway

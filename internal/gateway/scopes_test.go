@@ -18,7 +18,7 @@ import (
 type scopedCall struct {
 	pattern, path string
 	body          any
-	// grantedScopes lists the scopes that docs/tokens.md allows the call, separated by spaces.
+	// grantedScopes lists the scopes that docs/operating/tokens.md allows the call, separated by spaces.
 	grantedScopes string
 }
 

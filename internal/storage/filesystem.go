@@ -1,5 +1,5 @@
 // Package storage keeps a replica's durable state: one checksummed log of registers, blocks and
-// results, an index of committed history, and content-addressed snapshots. docs/storage.md describes
+// results, an index of committed history, and content-addressed snapshots. docs/internals/storage.md describes
 // the files and the recovery rules.
 package storage
 

@@ -6,4 +6,4 @@
 - **Fix.** That check waits for the reload like any other, at most 3 s. It runs only if data is unsent, so a 503 still arrives by the call's timeout. On real processes the three pages now arrive whole.
 - **Test.** `TestLastCheckOfAReadWaitsForTheTokenFiles`, which also requires the reset for a revoked token.
 - **Independent check.** The test fails without the fix, and the original case passes. Under the same delay, two valid answers that were left unread for 6 s arrived whole, and the stream of a token that was revoked meanwhile was reset.
-- **Limit.** If that wait expires, the gateway cannot tell a valid token from a revoked one, so it ends the read. [The manual](../../docs/tokens.md) now says so.
+- **Limit.** If that wait expires, the gateway cannot tell a valid token from a revoked one, so it ends the read. [The manual](../../docs/operating/tokens.md) now says so.

@@ -22,7 +22,7 @@ Once it sees a certified block, it has lost its votes and recovers like an empty
 - A quorum of answers: in the case above, only the stopped replica 2 differs from a first start.
 
 **Limits.** A rollback of the whole file system to before the join keeps the ctime. Like a copy of `data/` from before the first start, it is an old disk, within the
-[limits of detection](../../docs/protocol.md#restarts-old-disks-and-empty-disks). Earlier releases neither write nor honor the register.
+[limits of detection](../../docs/internals/protocol.md#restarts-old-disks-and-empty-disks). Earlier releases neither write nor honor the register.
 
 **Cost.** If so many firms join from copies that the others are no quorum, a new cluster first orders when all voters run. One such firm that starts late needs a quorum of the others.
 

@@ -16,7 +16,7 @@ returns to votes below that counter. A cluster that the real 7ebecb2 had halted 
 
 **Not repaired.** If 7ebecb2 or damage recorded the loss and no peer has reported a counter since, only the probe at the start
 checks the votes, as for any old disk. That breaks no promise: the probe follows every such return, and any answer with a later counter records the loss again.
-Without such an answer the rollback is one that the [protocol](../../docs/protocol.md#restarts-old-disks-and-empty-disks) names as undetectable.
+Without such an answer the rollback is one that the [protocol](../../docs/internals/protocol.md#restarts-old-disks-and-empty-disks) names as undetectable.
 
 **Cost.** One small record for each detected rollback.
 

@@ -28,7 +28,7 @@ With the real programs, an altered record that 7ebecb2 had signed and published 
 
 ## Cost
 
-The first start after the upgrade pays nothing until that proof has ended: by the extrapolation in [outbox.md](../../docs/outbox.md#size), 30 minutes for a billion payments.
+The first start after the upgrade pays nothing until that proof has ended: by the extrapolation in [outbox.md](../../docs/internals/outbox.md#size), 30 minutes for a billion payments.
 A standby that is upgraded first avoids the pause.
 
 A read of a record or of index entries hashes 16 KiB and up to 4 KiB of hashes. I first did the same for filters, of which a new ID reads one for each level below the root, and had guessed a third of the cost.

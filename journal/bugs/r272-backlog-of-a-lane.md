@@ -1,6 +1,6 @@
 # R272: faulty leaders order a lane's backlog one share at a time
 
-**Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator. [The bounds](../../docs/timing.md#bounds) state it as an exception.
+**Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator. [The bounds](../../docs/internals/timing.md#bounds) state it as an exception.
 
 **How it showed.** Of 31 replicas, ten faulty leaders in a row each have a backlog in their own lane. A payment that is admitted behind a full lane waits 6.6 s.
 

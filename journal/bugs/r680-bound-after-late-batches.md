@@ -1,6 +1,6 @@
 # The queue allowance outlasts the queue, and faulty leaders gain it
 
-**Found by** an independent check of [R311](r311-view-changes-under-a-backlog.md), whose cost had become a new exception to the [bounds](../../docs/timing.md#bounds). It was shown in the simulator only.
+**Found by** an independent check of [R311](r311-view-changes-under-a-backlog.md), whose cost had become a new exception to the [bounds](../../docs/internals/timing.md#bounds). It was shown in the simulator only.
 
 **How it showed.** All batches among 31 replicas were held for 2.2 s. A second after their delivery, a payment waited 7.0 s behind ten censoring leaders, against a bound of 4.83 s.
 In a variant it waited 9.3 s, still 5.3 s when submitted 16 s later, and 3.7 s without the delay.

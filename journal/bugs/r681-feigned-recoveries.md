@@ -1,6 +1,6 @@
 # R681: feigned recoveries delay a stable view beside a hidden voter
 
-**Found by** an independent comparison of the [bounds](../../docs/timing.md#bounds) with those of 7ebecb2. It was shown in the simulator only.
+**Found by** an independent comparison of the [bounds](../../docs/internals/timing.md#bounds) with those of 7ebecb2. It was shown in the simulator only.
 
 **How it showed.** Of 13 replicas, four withheld their votes beside a voter with syncs of 200 ms. Every 40 s, one more of them began to claim that it votes. The last view was 45, against a bound of 41.
 With that claim from the start, it was 25.

@@ -5,7 +5,7 @@
 - **Cause.** A standby answers reads by itself, and they overtook its next probe.
 - **Fix.** If the latest answered probe began over 0.9 s ago, reads, returns, repeats and open streams wait for the next one. Its start counts, so a probe that spans the pause does not.
 - **Cost.** Those calls wait for a probe after a pause, and at times while probes take over 375 ms.
-- **Limit.** If that probe fails, or the paused gateway was the payer, it has no payer to ask. Like a gateway behind a partition, it learns of the revocation when the two next reach each other, which is what [the docs](../../docs/tokens.md#files) promise.
+- **Limit.** If that probe fails, or the paused gateway was the payer, it has no payer to ask. Like a gateway behind a partition, it learns of the revocation when the two next reach each other, which is what [the docs](../../docs/operating/tokens.md#files) promise.
   Refusing every token until then would stop a member whose other gateway is down.
 - **Test.** `TestResumedStandbyWaitsForItsNextProbe` fails without the wait.
 

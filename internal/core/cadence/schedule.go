@@ -1,5 +1,5 @@
 // Package cadence aligns the work of a replica with the proposals of its leader. Only the leader chooses an interval, and
-// announces it with each proposal. docs/timing.md describes the rules. The package is deterministic and performs no I/O.
+// announces it with each proposal. docs/internals/timing.md describes the rules. The package is deterministic and performs no I/O.
 package cadence
 
 import (

@@ -36,7 +36,7 @@ func TestFaultyMembersCannotReenactARevokedMotion(t *testing.T) {
 	appointment := &Change{Kind: KindMotion, Words: []string{"settlement-agent", "30"}}
 	revocation := &Change{Kind: KindMotion, Words: []string{"settlement-agent", "none"}}
 
-	// Each member runs "members propose" with the same words. Member 0 repeats its command, which docs/membership.md calls safe.
+	// Each member runs "members propose" with the same words. Member 0 repeats its command, which docs/operating/membership.md calls safe.
 	var latestID ProposalID
 	for _, member := range append(append(listMemberRange(21, 30), listMemberRange(0, 20)...), 0) {
 		latestID = f.proposeChange(appointment, member)

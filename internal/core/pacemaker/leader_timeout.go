@@ -2,7 +2,7 @@ package pacemaker
 
 import "time"
 
-// The limits, in percent of the timeout. docs/timing.md derives the bounds from them.
+// The limits, in percent of the timeout. docs/internals/timing.md derives the bounds from them.
 const (
 	// A pending commit times out once it is deadlinePercent old and this leader has had it for gracePercent.
 	deadlinePercent = 150

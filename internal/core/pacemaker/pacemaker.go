@@ -1,5 +1,5 @@
 // Package pacemaker decides when to suspect a view, and forms timeout certificates. It is deterministic and performs
-// no I/O. docs/timing.md explains its rules, and the scripts in testdata show each by an example.
+// no I/O. docs/internals/timing.md explains its rules, and the scripts in testdata show each by an example.
 package pacemaker
 
 import (

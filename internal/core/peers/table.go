@@ -1,5 +1,5 @@
 // Package peers holds what a replica has observed of the others, and the estimates that follow from it.
-// docs/timing.md describes them. The package is deterministic and performs no I/O.
+// docs/internals/timing.md describes them. The package is deterministic and performs no I/O.
 package peers
 
 import (

@@ -9,7 +9,7 @@ import (
 // Scope is a permission of a token.
 type Scope string
 
-// The scopes. docs/tokens.md lists the endpoints of each.
+// The scopes. docs/operating/tokens.md lists the endpoints of each.
 const (
 	// ScopePay moves money between accounts. It never changes the sum of all balances.
 	ScopePay Scope = "pay"

@@ -724,7 +724,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The statement, as docs/statements.md describes it.
+          description: The statement, as docs/integrating/statements.md describes it.
           headers:
             Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
           content:

@@ -7,7 +7,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// This file decides which releases this build connects to. docs/upgrades.md has the table of their versions.
+// This file decides which releases this build connects to. docs/operating/upgrades.md has the table of their versions.
 
 // oldestRelease is the oldest release that can run beside this build.
 const oldestRelease = "v0.4.0"

@@ -1,5 +1,5 @@
 // Package statement writes one member's debits and credits of a business day, with the sum of its balances
-// before and after them. docs/statements.md describes the formats.
+// before and after them. docs/integrating/statements.md describes the formats.
 package statement
 
 import (

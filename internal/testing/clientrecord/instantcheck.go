@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// The promises of docs/acceptance.md.
+// The promises of docs/integrating/acceptance.md.
 const (
 	PromiseOneFinalOutcome  = "one-final-outcome"
 	PromiseSameFinalOutcome = "same-final-outcome"

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// The names of the promises. docs/client-record.md states each.
+// The names of the promises. docs/internals/client-record.md states each.
 const (
 	PromiseValidResponses    = "valid-responses"
 	PromiseExecutedOnce      = "executed-once"

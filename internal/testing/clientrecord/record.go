@@ -1,5 +1,5 @@
 // Package clientrecord runs clients against real gateway and replica processes under faults, records every request
-// and response, and checks the record against the promises of docs/api.md. docs/client-record.md is its manual.
+// and response, and checks the record against the promises of docs/integrating/api.md. docs/internals/client-record.md is its manual.
 //
 // The package declares its own JSON types and header names, so that it shares no mistake with the gateway.
 package clientrecord

@@ -1,5 +1,5 @@
 // Package nodescript runs scripts against one production node. A script plays every peer, the clock and the disk,
-// and holds the expected output below each command. docs/scripted-tests.md lists the commands.
+// and holds the expected output below each command. docs/internals/scripted-tests.md lists the commands.
 package nodescript
 
 import (

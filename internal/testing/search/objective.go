@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Objective is a value that the search maximizes and that the product bounds. docs/simulator.md defines each.
+// Objective is a value that the search maximizes and that the product bounds. docs/internals/simulator.md defines each.
 type Objective int
 
 // Objectives.

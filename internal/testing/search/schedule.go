@@ -1,5 +1,5 @@
 // Package search looks for the schedules of outages, link conditions and Byzantine behavior under which a simulated
-// cluster comes closest to its time bounds, or exceeds them. docs/simulator.md describes it.
+// cluster comes closest to its time bounds, or exceeds them. docs/internals/simulator.md describes it.
 package search
 
 import (

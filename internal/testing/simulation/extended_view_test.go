@@ -25,7 +25,7 @@ func TestPaymentBoundHoldsAfterAnOutageThatLostOnlyVotes(t *testing.T) {
 	})
 }
 
-// paymentBound is the longest wait of an admitted payment in docs/timing.md.
+// paymentBound is the longest wait of an admitted payment in docs/internals/timing.md.
 const paymentBound = 4830 * time.Millisecond
 
 func checkPaymentBound(t testing.TB, request *Submission) { checkWait(t, request, paymentBound) }

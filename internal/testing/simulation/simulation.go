@@ -1,6 +1,6 @@
 // Package simulation runs a cluster of production nodes in one goroutine, on a seeded clock, network
 // and disk. It checks the safety promises after every event. RunSeed drives it with random faults;
-// Run drives it with a script. docs/simulator.md describes both.
+// Run drives it with a script. docs/internals/simulator.md describes both.
 package simulation
 
 import (

@@ -1,5 +1,5 @@
 // Package statesync takes, certifies and serves checkpoints, and replaces the state of a replica that is far
-// behind with a certified one. docs/state-sync.md describes it. The package is deterministic; hashing and disk
+// behind with a certified one. docs/internals/state-sync.md describes it. The package is deterministic; hashing and disk
 // access run on the environment's queues.
 package statesync
 

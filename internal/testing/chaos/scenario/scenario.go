@@ -1,4 +1,4 @@
-// Package scenario defines the TOML format of fault scenarios. docs/testing.md is its reference.
+// Package scenario defines the TOML format of fault scenarios. docs/internals/testing.md is its reference.
 package scenario
 
 import (

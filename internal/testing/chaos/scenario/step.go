@@ -12,7 +12,7 @@ import (
 // Action is what a step does.
 type Action string
 
-// The actions. docs/testing.md describes each.
+// The actions. docs/internals/testing.md describes each.
 const (
 	Wait         Action = "wait"
 	Kill         Action = "kill"
@@ -55,7 +55,7 @@ const (
 // Condition is what a step waits for after its action.
 type Condition string
 
-// The conditions. docs/testing.md describes each.
+// The conditions. docs/internals/testing.md describes each.
 const (
 	Rejoined        Condition = "rejoined"
 	HistoryComplete Condition = "history_complete"
