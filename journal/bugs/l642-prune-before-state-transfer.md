@@ -10,7 +10,7 @@ Without a signed catalog, that also held after the transfer, until the backfill 
 **Fix** (`internal/retention/pending.go`). `prune` records the archived sequences that the log lacks in `catalog/pending-prune`. Until each is stored or pruned,
 the running replica closes archived gaps by the steps that it uses with `keep_gib`. The record proves nothing: each file is verified and read back before its
 blocks count as pruned, and the backfill fetches the others. `verify` reads such a gap from the archive meanwhile.
-The exception is that of every `prune`: a [gap that starts at block 1](../../docs/operating/history.md#when-no-peer-has-what-a-replica-lacks) needs no old file.
+The exception is that of every `prune`: a [gap that starts at block 1](../../docs/operating/history.md#restore-missing-history) needs no old file.
 
 **Failed attempts.** The first fix failed the command if the archive extended beyond the log and nothing was pruned, which caused [L770](l770-prune-behind-a-shared-archive.md).
 The second failed it only if the replica's own catalog was ahead. It still only warned if the run deleted blocks or that catalog was absent, and it broke scripts that
