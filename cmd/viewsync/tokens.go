@@ -11,12 +11,13 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 )
 
 func newTokensCommand() *cobra.Command {
 	list := newTokenCommand(&cobra.Command{
 		Use:     "list",
-		Short:   "Print each token's name and scopes",
+		Short:   "Print each token's name, scopes and restrictions",
 		Example: "  viewsync tokens list --dir cluster/replica-0",
 		Args:    cobra.NoArgs,
 	}, func(store access.Store, output io.Writer, _ []string) error { return listTokens(store, output) })
@@ -57,36 +58,50 @@ func newSecretCommand(command *cobra.Command, makeSecret func(store access.Store
 
 func newTokenCreateCommand() *cobra.Command {
 	var scopeList string
+	var options restrictionOptions
 	command := newSecretCommand(&cobra.Command{
 		Use:     "create NAME",
 		Short:   "Add a token and print its secret, which is not stored",
-		Example: "  viewsync tokens create --dir cluster/replica-0 --scopes pay,read-own treasury",
+		Example: "  viewsync tokens create --dir cluster/replica-0 --scopes pay,read-own --expires 2160h --max-amount 5000.00 treasury",
 	}, func(store access.Store, name string) (string, error) {
 		var scopes []access.Scope
 		for scope := range strings.SplitSeq(scopeList, ",") {
 			scopes = append(scopes, access.Scope(strings.TrimSpace(scope)))
 		}
-		return store.CreateToken(name, scopes)
+		restrictions, err := options.parseRestrictions(store.Directory)
+		if err != nil {
+			return "", err
+		}
+		return store.CreateRestrictedToken(name, scopes, restrictions)
 	})
+	options.addFlags(command)
 	addRequiredFlag(command, &scopeList, "scopes", "any of pay, liquidity, read-own, read-all, monitor and administer, separated by commas")
 	return command
 }
 
 func newTokenRotateCommand() *cobra.Command {
 	var overlap time.Duration
+	var validity *access.Validity
 	command := newSecretCommand(&cobra.Command{
 		Use:     "rotate NAME",
 		Short:   "Replace a token's secret and print the new one",
 		Example: "  viewsync tokens rotate --dir cluster/replica-0 --overlap 1h treasury",
-	}, func(store access.Store, name string) (string, error) { return store.RotateToken(name, overlap) })
+	}, func(store access.Store, name string) (string, error) {
+		return store.RenewToken(name, overlap, validity)
+	})
+	addExpiresFlag(command, &validity, "unchanged")
 	command.Flags().DurationVar(&overlap, "overlap", 0, "how long the old secret stays valid (default: it ends within a second)")
 	return command
 }
 
 func listTokens(store access.Store, output io.Writer) error {
+	currency, err := paymentconfig.GetCurrency(store.Directory.Cluster)
+	if err != nil {
+		return err
+	}
 	names, failure := store.ListNames()
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "NAME\tSCOPES\tOLD SECRET VALID UNTIL")
+	fmt.Fprintln(table, "NAME\tSCOPES\tOLD SECRET VALID UNTIL\tEXPIRES\tMAX AMOUNT\tACCOUNTS")
 	for _, name := range names {
 		definition, err := store.ReadToken(name)
 		if err != nil {
@@ -101,7 +116,7 @@ func listTokens(store access.Store, output io.Writer) error {
 		if previous := definition.Previous; previous != nil && previous.Expiry.After(time.Now()) {
 			expiry = previous.Expiry.Format(time.RFC3339)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", name, strings.Join(scopes, ","), expiry)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", name, strings.Join(scopes, ","), expiry, formatRestrictions(definition.Restrictions, currency))
 	}
 	return errors.Join(table.Flush(), failure)
 }

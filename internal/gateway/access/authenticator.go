@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,9 +37,10 @@ type Authenticator struct {
 	// Revocations overrides the token files.
 	Revocations Revocations
 
-	store   Store
-	invalid *health.Condition
-	byHash  atomic.Pointer[map[config.Hex32]*Definition]
+	store    Store
+	invalid  *health.Condition
+	expiring *health.Condition
+	byHash   atomic.Pointer[map[config.Hex32]*Definition]
 	// loadTime is the start of the reload that has set byHash.
 	loadTime atomic.Pointer[time.Time]
 	// recordError is the result of the latest recordRevocations.
@@ -62,6 +64,7 @@ func NewAuthenticator(store Store, registry *health.Registry) (*Authenticator, e
 		}
 	}
 	a := &Authenticator{store: store, invalid: registry.Register("gateway_token_invalid", health.Warning, 0)}
+	a.expiring = registry.Register("gateway_token_expiring", health.Warning, 0)
 	a.byHash.Store(&map[config.Hex32]*Definition{})
 	a.loadTime.Store(new(time.Time))
 	a.recordRevocations()
@@ -158,9 +161,10 @@ func (a *Authenticator) reloadTokens() {
 	a.byHash.Store(&byHash)
 	a.loadTime.Store(&startTime)
 	a.invalid.Report(errors.Join(problem, a.checkRevocations(byHash)))
+	a.expiring.Report(checkExpiries(byHash))
 }
 
-// checkRevocations revokes each secret of byHash whose overlap has ended, and reports a file whose secret is revoked.
+// checkRevocations revokes each secret of byHash that has expired, and reports a file whose secret is revoked.
 func (a *Authenticator) checkRevocations(byHash map[config.Hex32]*Definition) error {
 	var names []string
 	for hash, definition := range byHash {
@@ -174,10 +178,6 @@ func (a *Authenticator) checkRevocations(byHash map[config.Hex32]*Definition) er
 		return fmt.Errorf("the secrets of the tokens %q have been revoked or rotated; copy the current files, or revoke them here too", names)
 	}
 	return nil
-}
-
-func (d *Definition) hasExpired(hash config.Hex32) bool {
-	return hash != d.Hash && time.Now().After(d.Previous.Expiry)
 }
 
 // isTransient reports whether err says nothing about the file, as when no file descriptor is free.
@@ -198,13 +198,13 @@ func (a *Authenticator) findDefinition(ctx context.Context, hash config.Hex32, m
 	switch {
 	case !hasEnded:
 		return definition, nil
-	case hash != definition.Hash:
+	case hash != definition.Hash || definition.Validity.hasEnded():
 		return nil, a.recordExpiry(ctx, hash)
 	}
 	return nil, nil
 }
 
-// recordExpiry returns nil once the end of a secret's overlap is durable, or else ErrTokensUnread. The token file still
+// recordExpiry returns nil once the expiry of a secret is durable, or else ErrTokensUnread. The token file still
 // holds the secret, so without that record a restart with an earlier clock would undo the refusal.
 func (a *Authenticator) recordExpiry(ctx context.Context, hash config.Hex32) error {
 	if _, isRecorded := a.recordedExpiries.Load(hash); isRecorded {
@@ -231,7 +231,7 @@ func (a *Authenticator) recordExpiry(ctx context.Context, hash config.Hex32) err
 }
 
 // AuthenticateSecret returns the caller that holds secret, or nil. A new token is accepted at once.
-// Its only error is ErrTokensUnread.
+// Its errors are ErrTokensUnread and *TokenError.
 func (a *Authenticator) AuthenticateSecret(ctx context.Context, secret string) (*Caller, error) {
 	hash := hashSecret(secret)
 	definition, err := a.findDefinition(ctx, hash, maxLoadAge)
@@ -239,33 +239,53 @@ func (a *Authenticator) AuthenticateSecret(ctx context.Context, secret string) (
 		definition, err = a.findDefinition(ctx, hash, 0)
 	}
 	if definition == nil {
-		return nil, err
+		return nil, cmp.Or(err, a.explainExpiry(hash))
 	}
-	return &Caller{TokenName: definition.Name, scopes: definition.Scopes, hash: hash, authenticator: a}, nil
+	return &Caller{TokenName: definition.Name, definition: definition, hash: hash, authenticator: a}, nil
+}
+
+// TokenError refuses the secret of a known token.
+type TokenError struct {
+	TokenName string
+	message   string
+}
+
+func (e *TokenError) Error() string { return e.message }
+
+// explainExpiry returns a *TokenError if hash belongs to a token that has expired, and otherwise nil.
+func (a *Authenticator) explainExpiry(hash config.Hex32) error {
+	definition := (*a.byHash.Load())[hash]
+	if definition == nil || !definition.Validity.hasEnded() {
+		return nil
+	}
+	return &TokenError{TokenName: definition.Name, message: definition.describeExpiry()}
 }
 
 // Caller is the holder of a valid token during one call.
 type Caller struct {
 	TokenName     string
-	scopes        []Scope
+	definition    *Definition
 	hash          config.Hex32
 	authenticator *Authenticator
 }
 
 // HasScope reports whether the token had scope when the call began.
 func (c *Caller) HasScope(scope Scope) bool {
-	return scope == ScopeAny || slices.Contains(c.scopes, scope) ||
+	return scope == ScopeAny || slices.Contains(c.definition.Scopes, scope) ||
 		scope == ScopeReadOwn && c.HasScope(ScopeReadAll) || scope == ScopeMonitor && c.HasScope(ScopeAdminister)
 }
 
-// CheckToken returns an error if the token has ended or changed its scopes since the call began, or ErrTokensUnread.
+// GetLimits returns the limits that the token had when the call began, or nil.
+func (c *Caller) GetLimits() *Limits { return c.definition.Limits }
+
+// CheckToken returns an error if the token has ended or changed its permissions since the call began, or ErrTokensUnread.
 func (c *Caller) CheckToken(ctx context.Context) error {
 	definition, err := c.authenticator.findDefinition(ctx, c.hash, maxLoadAge)
 	if err != nil {
 		return err
 	}
-	if definition == nil || !slices.Equal(definition.Scopes, c.scopes) {
-		return fmt.Errorf("token %s was revoked, rotated or changed during the call", c.TokenName)
+	if definition == nil || !slices.Equal(definition.Scopes, c.definition.Scopes) || !definition.Limits.isEqual(c.GetLimits()) {
+		return cmp.Or(c.authenticator.explainExpiry(c.hash), fmt.Errorf("token %s was revoked, rotated or changed during the call", c.TokenName))
 	}
 	return nil
 }

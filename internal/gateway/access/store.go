@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -40,10 +42,31 @@ type Definition struct {
 	FormatVersion int          `toml:"format_version"`
 	Scopes        []Scope      `toml:"scopes"`
 	Hash          config.Hex32 `toml:"sha256"`
+	Restrictions
 	// Previous is the secret that the last rotation replaced, or nil.
 	Previous *PreviousSecret `toml:"previous,omitempty"`
 	// file describes the file just before it was read.
 	file fs.FileInfo
+}
+
+// Restrictions are the optional parts of a token. Release v0.4.0 refuses a file that has one.
+type Restrictions struct {
+	Validity *Validity `toml:"validity,omitempty"`
+	Limits   *Limits   `toml:"limits,omitempty"`
+}
+
+// normalize also validates the scopes and the restrictions.
+func (d *Definition) normalize() error {
+	if err := validateScopes(d.Scopes); err != nil {
+		return err
+	}
+	if d.Validity != nil && d.Validity.Expiry.IsZero() {
+		return errors.New("validity.expires is missing")
+	}
+	if d.Limits != nil && !slices.Contains(d.Scopes, ScopePay) && !slices.Contains(d.Scopes, ScopeLiquidity) {
+		return fmt.Errorf("the scopes are %q, expected %s or %s, because limits restrict only transfers", d.Scopes, ScopePay, ScopeLiquidity)
+	}
+	return d.Limits.normalize()
 }
 
 // PreviousSecret is valid until Expiry.
@@ -112,7 +135,7 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 	case definition.Hash == config.Hex32{}:
 		err = errors.New("sha256 is missing")
 	default:
-		err = validateScopes(definition.Scopes)
+		err = definition.normalize()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
@@ -144,13 +167,19 @@ func (s Store) lockTokens() (unlock func(), _ error) {
 
 // CreateToken adds a token and returns its secret, which is stored only as a hash.
 func (s Store) CreateToken(name string, scopes []Scope) (secret string, err error) {
+	return s.CreateRestrictedToken(name, scopes, Restrictions{})
+}
+
+// CreateRestrictedToken is CreateToken with restrictions.
+func (s Store) CreateRestrictedToken(name string, scopes []Scope, restrictions Restrictions) (secret string, err error) {
+	definition := &Definition{FormatVersion: formatVersion, Scopes: scopes, Restrictions: restrictions}
 	unlock, err := s.lockTokens()
 	if err != nil {
 		return "", err
 	}
 	defer unlock()
 	path, err := s.getPath(name)
-	if err := errors.Join(err, validateScopes(scopes)); err != nil {
+	if err := errors.Join(err, definition.normalize()); err != nil {
 		return "", err
 	}
 	if _, err := os.Lstat(path); err == nil || name == InitialTokenName {
@@ -161,12 +190,17 @@ func (s Store) CreateToken(name string, scopes []Scope) (secret string, err erro
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), durablefile.Sync(s.Directory.Path)); err != nil {
 		return "", err
 	}
-	return writeNewSecret(path, &Definition{FormatVersion: formatVersion, Scopes: scopes})
+	return writeNewSecret(path, definition)
 }
 
 // RotateToken gives a token a new secret and returns it. The current secret stays valid for overlap,
 // and any earlier one ends at once.
 func (s Store) RotateToken(name string, overlap time.Duration) (secret string, err error) {
+	return s.RenewToken(name, overlap, nil)
+}
+
+// RenewToken is RotateToken that also sets validity, unless that is nil. No overlap extends the life of the current secret.
+func (s Store) RenewToken(name string, overlap time.Duration, validity *Validity) (secret string, err error) {
 	unlock, err := s.lockTokens()
 	if err != nil {
 		return "", err
@@ -180,6 +214,8 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 		return "", fmt.Errorf("overlap is %v, expected 0 or more", overlap)
 	case name == InitialTokenName && overlap > 0:
 		return "", fmt.Errorf("overlap is %v, expected 0, because %s holds one secret", overlap, name)
+	case name == InitialTokenName && validity != nil:
+		return "", fmt.Errorf("%s cannot expire; create a token that does, and revoke this one", name)
 	case name == InitialTokenName:
 		if _, err := os.Lstat(path); err != nil {
 			return "", fmt.Errorf("token %s: %w; a revoked token cannot be rotated, so create another", name, err)
@@ -204,6 +240,13 @@ func (s Store) RotateToken(name string, overlap time.Duration) (secret string, e
 	if err != nil {
 		return "", err
 	}
+	if validity == nil && definition.Validity.hasEnded() {
+		return "", fmt.Errorf("%s; pass --expires to renew it", definition.describeExpiry())
+	}
+	if definition.Validity != nil {
+		overlap = min(overlap, time.Until(definition.Validity.Expiry))
+	}
+	definition.Validity = cmp.Or(validity, definition.Validity)
 	endedHashes := definition.listHashes()
 	if definition.Previous = nil; overlap > 0 {
 		endedHashes = endedHashes[1:]

@@ -19,6 +19,8 @@ const (
 	// scopesHeader holds Request.Scopes.
 	scopesHeader   = peerHeaderPrefix + "Scopes"
 	scopeSeparator = ","
+	// limitsHeader holds Request.Limits.
+	limitsHeader = peerHeaderPrefix + "Limits"
 	// timeoutHeader holds Request.Timeout in microseconds.
 	timeoutHeader = peerHeaderPrefix + "Timeout"
 	// revocationsHeader holds the digest of the revocations against which the standby has checked the caller.
@@ -71,6 +73,9 @@ func (r *StandbyRequest) GetTerm() *dispatch.Term { return r.term.Term }
 func (r *StandbyRequest) HasScope(scope string) bool {
 	return slices.Contains(strings.Split(r.request.Header.Get(scopesHeader), scopeSeparator), scope)
 }
+
+// GetLimits returns Request.Limits.
+func (r *StandbyRequest) GetLimits() string { return r.request.Header.Get(limitsHeader) }
 
 // GetTimeout returns Request.Timeout.
 func (r *StandbyRequest) GetTimeout() time.Duration {

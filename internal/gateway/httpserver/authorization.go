@@ -55,7 +55,7 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 func refuseToken(writer http.ResponseWriter, message string) error {
 	writer.Header().Set("WWW-Authenticate", "Bearer")
 	writer.Header().Set("Connection", "close")
-	return newError(http.StatusUnauthorized, api.CodeUnauthorized, message)
+	return newError(http.StatusUnauthorized, api.CodeUnauthorized, message+"; "+earlierRequestNotice)
 }
 
 // refuseCaller answers a failed check of a token with 401, or with 503 if the token may be valid.

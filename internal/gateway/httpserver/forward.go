@@ -49,6 +49,7 @@ func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
 		Timeout:     remaining - min(remaining/10, maxForwardMargin),
 		Header:      x.request.Header,
 		Body:        x.body,
+		Limits:      x.caller.GetLimits().Encode(),
 		CheckCaller: x.attempt.VerifyCaller,
 	}
 	// The code of a response covers its body, which the response to HEAD lacks.

@@ -114,14 +114,16 @@ type groupMember struct {
 	paymentID string
 }
 
-// parsePlainPayment sets the only row of decoded, and reports whether body is a valid payment that is no return.
+// parsePlainPayment sets the only row of decoded, and reports whether body is a valid payment that is no return
+// and is within the token's limits.
 func (g *paymentGroup) parsePlainPayment(body []byte, decoded *transfers) bool {
 	submitted := &decoded.payments[0]
 	*submitted = api.Payment{}
 	if api.DecodeRequest(body, submitted) != nil || submitted.IsReturn() {
 		return false
 	}
-	return decoded.parseRow(0, g.server.Currency, false) == nil && decoded.rows[0].ValidateNewID() == nil
+	isValid := decoded.parseRow(0, g.server.Currency, false) == nil && decoded.rows[0].ValidateNewID() == nil
+	return isValid && decoded.checkRowLimits(0, g.common.caller.GetLimits(), g.server.Currency) == nil
 }
 
 func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows []dispatch.Row, members []groupMember) {

@@ -795,6 +795,10 @@ components:
       description: |
         A token from `viewsync tokens create` with the operation's x-scope, or the content of
         gateway.token, which has every scope. read-all includes read-own, and administer includes monitor.
+        A token may expire, after which it gets 401 and its streams end. It may also have a largest amount and a
+        list of debtor accounts. A request with a new transfer beyond those gets 403 token_limit_exceeded and
+        sends nothing; a transfer that is already saved, and any cancellation, get their outcome. Neither refusal
+        says that an earlier request with the same IDs has not paid.
   parameters:
     timeout:
       name: timeout_ms
@@ -1514,6 +1518,7 @@ components:
             - invalid_cursor
             - unauthorized
             - insufficient_scope
+            - token_limit_exceeded
             - not_authorized
             - not_found
             - unknown_account

@@ -181,6 +181,9 @@ func (s *Server) executeBatch(ctx context.Context, x *exchange, submitted *trans
 }
 
 func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
+	if err := s.enforceTokenLimits(ctx, x, submitted); err != nil {
+		return nil, err
+	}
 	if err := s.checkNewIDs(ctx, x, submitted); err != nil {
 		return nil, err
 	}

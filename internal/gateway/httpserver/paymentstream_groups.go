@@ -119,7 +119,8 @@ func (p *paymentStream) submitOrDivide(ctx context.Context, lines []*streamLine,
 		}
 		return previous
 	}
-	isDivisible := failure.Code == api.CodeInvalidRequest || failure.Code == api.CodeStaleFence && p.order != api.OrderStrict
+	isDivisible := failure.Code == api.CodeInvalidRequest || failure.Code == api.CodeTokenLimitExceeded ||
+		failure.Code == api.CodeStaleFence && p.order != api.OrderStrict
 	if isDivisible && len(lines) > 1 {
 		firstHalf := p.startSubmission(ctx, lines[:len(lines)/2], previous)
 		return p.startSubmission(ctx, lines[len(lines)/2:], firstHalf)

@@ -7,21 +7,22 @@ import (
 
 // The codes of an Error, apart from the ledger's reasons.
 const (
-	CodeInvalidRequest    = "invalid_request"
-	CodeInvalidCursor     = "invalid_cursor"
-	CodeUnauthorized      = "unauthorized"
-	CodeInsufficientScope = "insufficient_scope"
-	CodeNotFound          = "not_found"
-	CodeDayNotClosed      = "day_not_closed"
-	CodeUnknownRoute      = "unknown_route"
-	CodeMemberRemoved     = "member_removed"
-	CodeTooLarge          = "too_large"
-	CodeRateLimited       = "rate_limited"
-	CodeStaleFence        = "stale_fence"
-	CodeStatusSuperseded  = "status_superseded"
-	CodeOverloaded        = "overloaded"
-	CodeUnavailable       = "unavailable"
-	CodeOutcomeUnknown    = "outcome_unknown"
+	CodeInvalidRequest     = "invalid_request"
+	CodeInvalidCursor      = "invalid_cursor"
+	CodeUnauthorized       = "unauthorized"
+	CodeInsufficientScope  = "insufficient_scope"
+	CodeTokenLimitExceeded = "token_limit_exceeded"
+	CodeNotFound           = "not_found"
+	CodeDayNotClosed       = "day_not_closed"
+	CodeUnknownRoute       = "unknown_route"
+	CodeMemberRemoved      = "member_removed"
+	CodeTooLarge           = "too_large"
+	CodeRateLimited        = "rate_limited"
+	CodeStaleFence         = "stale_fence"
+	CodeStatusSuperseded   = "status_superseded"
+	CodeOverloaded         = "overloaded"
+	CodeUnavailable        = "unavailable"
+	CodeOutcomeUnknown     = "outcome_unknown"
 )
 
 // Error is the body of a failed request.

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+	"mirova.example/viewsync/paymentclient"
+)
+
+func (g *gatewayProcess) createToken(name string, flags ...string) string {
+	return strings.TrimSpace(requireSuccess(g.t, append([]string{"tokens", "create", "--dir", g.path, "--scopes", "pay", name}, flags...)...))
+}
+
+// tokenLoad pays 1.00 and 1.01 alternately from enough goroutines for paymentclient to use a stream.
+type tokenLoad struct {
+	settledCount, refusedCount atomic.Int64
+	senders                    sync.WaitGroup
+}
+
+// startTokenLoad runs until the token gets 401. The token allows at most 1.00, and each ID begins with name.
+func startTokenLoad(ctx context.Context, t *testing.T, name string, configuration paymentclient.Config) *tokenLoad {
+	const senderCount = 40
+	configuration.Currency, _ = payment.LookupCurrency("EUR") // The code is valid.
+	member, err := paymentclient.New(configuration)
+	require.NoError(t, err)
+	load := &tokenLoad{}
+	t.Cleanup(member.Close)
+	t.Cleanup(load.senders.Wait)
+	for sender := range senderCount {
+		load.senders.Go(func() {
+			for index := 0; ; index++ {
+				amount := int64(100 + index%2)
+				outcome, err := member.Pay(ctx, payment.Transfer{
+					ID: fmt.Sprint(name, "-", sender, "-", index), Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(1, 4).ID,
+					Amount: amount, Reference: "private reference",
+				})
+				switch {
+				case api.HasCode(err, api.CodeUnauthorized):
+					return
+				case amount == 100 && outcome.Status == payment.StatusSettled:
+					load.settledCount.Add(1)
+				case amount == 101 && (errors.Is(err, paymentclient.ErrRefused) || errors.Is(err, paymentclient.ErrOutcomeUnknown)) && ctx.Err() == nil:
+					load.refusedCount.Add(1)
+				default:
+					t.Errorf("a payment of %d has the outcome %+v and the error %v", amount, outcome, err)
+					return
+				}
+			}
+		})
+	}
+	return load
+}
+
+func TestTokenRestrictionsHoldUnderLoad(t *testing.T) {
+	cluster := startClusterWithSeparateGateway(t)
+	payer := startGatewayProcess(t, cluster)
+	require.NoError(t, payer.client.SendWithRetries(newTestContext(t), &api.Request{Method: "GET", Path: "/readyz"}))
+	standby := startGatewayProcess(t, cluster)
+	require.WaitUntil(t, testTimeout, "the second gateway is a standby", func() bool { return standby.getStatus().Role == election.RoleStandby })
+
+	debtor := payment.GenerateAccount(0, 4).ID
+	loads := map[string]*tokenLoad{}
+	for name, gateway := range map[string]*gatewayProcess{"direct": payer, "forwarded": standby} {
+		secret := gateway.createToken(name, "--expires", "4s", "--max-amount", "1.00", "--accounts", "other,"+debtor)
+		loads[name] = startTokenLoad(newTestContext(t), t, name, paymentclient.Config{URLs: []string{gateway.url}, Token: secret})
+	}
+	requireContains(t, requireSuccess(t, "tokens", "list", "--dir", payer.path), "1.00", debtor)
+	tokenPath := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(tokenPath, []byte(standby.createToken("files", "--accounts", "other")), 0o600))
+	requireFailure(t, api.CodeTokenLimitExceeded, "submit", "--dir", standby.path, "--token-file", tokenPath, newPaymentFile(t, "file-", 10, "").path)
+
+	for name, load := range loads {
+		load.senders.Wait()
+		if load.settledCount.Load() == 0 || load.refusedCount.Load() == 0 {
+			t.Errorf("token %s has %d settled and %d refused payments, expected some of each", name, load.settledCount.Load(), load.refusedCount.Load())
+		}
+	}
+	requireContains(t, fmt.Sprint(standby.getStatus().Problems), "gateway_token_expiring", "token forwarded expire")
+	_, err := cluster.WaitForAgreement(newTestContext(t))
+	require.NoError(t, err)
+	rows := parseRows(t, requireSuccess(t, "export", "payments", "--dir", config.GetReplicaPath(cluster.Directory, 0)), paymentHeader)
+	require.Equal(t, int64(len(rows)), loads["direct"].settledCount.Load()+loads["forwarded"].settledCount.Load())
+}
+
+func TestInvalidRestrictionCreatesNoToken(t *testing.T) {
+	path := config.GetReplicaPath(createCluster(t, 4).Directory, 0)
+	for _, test := range []struct{ flag, expected string }{
+		{"--accounts=", "element 0"},
+		{"--accounts=" + strings.Repeat("account,", 500) + "last", "divide the accounts"},
+		{"--max-amount=", "--max-amount"},
+		{"--max-amount=0", "at least 1"},
+		{"--expires=", "expected a time"},
+		{"--expires=2020-01-01T00:00:00Z", "in the future"},
+	} {
+		requireFailure(t, test.expected, "tokens", "create", "--dir", path, "--scopes", "pay", test.flag, "name")
+	}
+	requireFailure(t, "only transfers", "tokens", "create", "--dir", path, "--scopes", "read-own", "--accounts", "a", "name")
+	requireSuccess(t, "tokens", "create", "--dir", path, "--scopes", "pay", "name")
+}
