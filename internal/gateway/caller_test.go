@@ -116,8 +116,8 @@ func (c *scriptedCluster) startPayer() *caller {
 	return gateway
 }
 
-// sendRequest sends a string body as it is, and any other as JSON.
-func (c *caller) sendRequest(method, path string, body any) *http.Response {
+// newRequest has a string body as it is, and any other as JSON.
+func (c *caller) newRequest(method, path string, body any) *http.Request {
 	c.t.Helper()
 	content, isText := body.(string)
 	if !isText && body != nil {
@@ -129,9 +129,23 @@ func (c *caller) sendRequest(method, path string, body any) *http.Response {
 	require.NoError(c.t, err)
 	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+c.token)
-	response, err := http.DefaultClient.Do(request)
+	return request
+}
+
+func (c *caller) sendRequest(method, path string, body any) *http.Response {
+	c.t.Helper()
+	response, err := http.DefaultClient.Do(c.newRequest(method, path, body))
 	require.NoError(c.t, err)
 	return response
+}
+
+// sendWithoutRedirect returns the status of a POST request that acts like a late copy.
+func (c *caller) sendWithoutRedirect(path string, body any) int {
+	c.t.Helper()
+	response, err := http.DefaultTransport.RoundTrip(c.newRequest(http.MethodPost, path, body))
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	return response.StatusCode
 }
 
 // callEndpoint requires the answer to have expectedStatus, and decodes it.

@@ -160,13 +160,7 @@ func TestStatusRequestDeniesOnlyAPaymentThatCannotHaveExecuted(t *testing.T) {
 	), "tx ACSC, tx ACSC, new RJCT AG09 not_found, old PDNG NARR outcome")
 
 	// A copy that was sent before the status request has no newer fencing token.
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, payer.baseURL+api.ISO20022Path, strings.NewReader(formatTransferMessage(formatTransaction("new", ""))))
-	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+payer.token)
-	response, err := http.DefaultTransport.RoundTrip(request)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Equal(t, response.StatusCode, http.StatusTemporaryRedirect)
+	require.Equal(t, payer.sendWithoutRedirect(api.ISO20022Path, formatTransferMessage(formatTransaction("new", ""))), http.StatusTemporaryRedirect)
 	cluster.requireTotalPaid(100)
 	payer.requireReport("", formatTransferMessage(formatTransaction("new", "")), "new ACSC")
 }

@@ -106,7 +106,7 @@ func (t *Term) checkToken(attempt *Attempt, row *Row, history *rowHistory) *Stal
 	}
 	token := attempt.Token
 	if history.latestRefusal > token.Sequence {
-		subject := row.subjects[history.latestRefusalIndex]
+		subject := row.listFencedSubjects()[history.latestRefusalIndex]
 		return t.newStaleError(attempt, fmt.Sprintf("the request may be older than %s %q in block %d", subjectNames[subject.Kind], subject.Text, history.latestRefusal))
 	}
 	if !token.IsPresent {

@@ -78,22 +78,32 @@ func (t *Term) mayHaveExpired(record *outgoingindex.Record) bool {
 
 // Lookup is Peek for one subject. If isFencing is set, no earlier request executes a payment that it reports absent.
 func (t *Term) Lookup(ctx context.Context, subject payment.Subject, isFencing bool) (Outcome, error) {
-	subjects := []payment.Subject{subject}
+	var outcomes []Outcome
+	err := t.readFenced(ctx, subject, func() (isNegative bool, err error) {
+		outcomes, err = t.Peek(ctx, []payment.Subject{subject})
+		return isFencing && err == nil && outcomes[0].State == StateAbsent, err
+	})
+	if err != nil {
+		return Outcome{}, err
+	}
+	return outcomes[0], nil
+}
+
+// readFenced calls read until its result is not negative, or follows a lookup record of subject.
+func (t *Term) readFenced(ctx context.Context, subject payment.Subject, read func() (isNegative bool, err error)) error {
 	isRecorded := false
 	for {
-		outcomes, err := t.Peek(ctx, subjects)
+		isNegative, err := read()
 		switch {
-		case err != nil:
-			return Outcome{}, err
-		case outcomes[0].State != StateAbsent || isRecorded || !isFencing:
-			return outcomes[0], nil
+		case err != nil || !isNegative || isRecorded:
+			return err
 		case t.resends.isResendExpected(subject, wallclock.GetMonotonicTime()):
 			if wait.Sleep(ctx, PendingPollInterval) != nil {
-				return Outcome{}, errResendExpected
+				return errResendExpected
 			}
 		default:
-			if err := t.orderLookupRecords(ctx, subjects); err != nil {
-				return Outcome{}, err
+			if err := t.orderLookupRecords(ctx, []payment.Subject{subject}); err != nil {
+				return err
 			}
 			isRecorded = true
 		}

@@ -107,20 +107,25 @@ func listPointers(rows []Row) []*Row {
 
 // readHistoriesWithContext is readHistories, without a pin, that returns ErrReadUnfinished when ctx ends.
 func (m *ReadMonitor) readHistoriesWithContext(ctx context.Context, outbox *outgoingindex.Outbox, rows []*Row) ([]rowHistory, error) {
+	return readDetached(ctx, m, func() ([]rowHistory, error) { return m.readHistories(outbox, rows, 0) })
+}
+
+// readDetached runs read on another goroutine, and returns ErrReadUnfinished when ctx ends.
+func readDetached[T any](ctx context.Context, m *ReadMonitor, read func() ([]T, error)) ([]T, error) {
 	if m.slots.Acquire(ctx, 1) != nil {
 		return nil, ErrReadUnfinished
 	}
-	var histories []rowHistory
+	var results []T
 	var err error
 	done := make(chan struct{})
 	go func() {
 		defer m.slots.Release(1)
-		histories, err = m.readHistories(outbox, rows, 0)
+		results, err = read()
 		close(done)
 	}()
 	select {
 	case <-done:
-		return histories, err
+		return results, err
 	case <-ctx.Done():
 		return nil, ErrReadUnfinished
 	}
@@ -159,15 +164,16 @@ func (m *ReadMonitor) readHistories(outbox *outgoingindex.Outbox, rows []*Row, p
 func appendHistories(histories []rowHistory, outbox *outgoingindex.Outbox, rows []*Row, pinnedSequence protocol.Sequence) ([]rowHistory, error) {
 	subjects := make([]payment.Subject, 0, len(rows))
 	for _, row := range rows {
-		subjects = append(subjects, row.subjects...)
+		subjects = append(subjects, row.listFencedSubjects()...)
 	}
 	matches, err := outbox.Find(subjects, pinnedSequence)
 	if err != nil {
 		return nil, err
 	}
 	for _, row := range rows {
-		history := mergeMatches(row, matches[:len(row.subjects)])
-		matches = matches[len(row.subjects):]
+		subjectCount := len(row.listFencedSubjects())
+		history := mergeMatches(row, matches[:subjectCount])
+		matches = matches[subjectCount:]
 		history.holder, err = preferEqualRecord(outbox, row, history.holder)
 		if err != nil {
 			return nil, err
@@ -177,16 +183,19 @@ func appendHistories(histories []rowHistory, outbox *outgoingindex.Outbox, rows 
 	return histories, nil
 }
 
-// mergeMatches combines the matches of the subjects of row.
+// mergeMatches combines the matches of row.listFencedSubjects.
 func mergeMatches(row *Row, matches []outgoingindex.Match) (history rowHistory) {
 	for index, match := range matches {
-		if history.holder == nil && match.Holder != nil {
-			history.holder = match.Holder
-			history.isIDHeld = index == 0
-		}
 		if match.LatestRefusal > history.latestRefusal {
 			history.latestRefusal = match.LatestRefusal
 			history.latestRefusalIndex = index
+		}
+		if index >= len(row.subjects) {
+			continue
+		}
+		if history.holder == nil && match.Holder != nil {
+			history.holder = match.Holder
+			history.isIDHeld = index == 0
 		}
 		if len(match.Refusals) == 0 {
 			continue

@@ -43,7 +43,7 @@ func (r *resendTable) expectResend(rows []*Row, token FencingToken, stale *Stale
 		r.entries = map[payment.Subject]expectedResend{}
 	}
 	for _, row := range rows {
-		for _, subject := range row.subjects {
+		for _, subject := range row.listFencedSubjects() {
 			deadline := now.Add(resendPeriod)
 			previous, exists := r.entries[subject]
 			switch {
@@ -71,7 +71,7 @@ func (r *resendTable) endWaits(rows []*Row, now time.Time) {
 		return
 	}
 	for _, row := range rows {
-		for _, subject := range row.subjects {
+		for _, subject := range row.listFencedSubjects() {
 			delete(r.entries, subject)
 		}
 	}

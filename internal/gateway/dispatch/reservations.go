@@ -37,10 +37,12 @@ type reservationTable struct {
 	bySubject [payment.SubjectAccount + 1]map[string]*reservation
 	// displaced holds, by instruction, the unresolved transfers that are not the latest holder of their ID.
 	displaced map[string]*operation
+	// transactionCounts counts the unresolved operations with each Row.transactionID.
+	transactionCounts map[string]int
 }
 
 func newReservationTable() reservationTable {
-	table := reservationTable{displaced: map[string]*operation{}}
+	table := reservationTable{displaced: map[string]*operation{}, transactionCounts: map[string]int{}}
 	for kind := range table.bySubject {
 		table.bySubject[kind] = map[string]*reservation{}
 	}
@@ -95,6 +97,7 @@ func (t *reservationTable) findOperation(row *Row, added *group) *operation {
 }
 
 func (t *reservationTable) reserveSubjects(holder *operation) {
+	t.countTransaction(holder.transactionID, 1)
 	for index, subject := range holder.subjects {
 		reserved := t.bySubject[subject.Kind][subject.Text]
 		if reserved == nil {
@@ -110,6 +113,16 @@ func (t *reservationTable) reserveSubjects(holder *operation) {
 		reserved.holderCounts[holder.role]++
 		reserved.latest = holder
 		holder.reservations[index] = reserved
+	}
+}
+
+func (t *reservationTable) countTransaction(transactionID string, difference int) {
+	if transactionID == "" {
+		return
+	}
+	t.transactionCounts[transactionID] += difference
+	if t.transactionCounts[transactionID] == 0 {
+		delete(t.transactionCounts, transactionID)
 	}
 }
 
@@ -132,6 +145,7 @@ func (t *reservationTable) markRecord(holder *operation) {
 
 func (t *reservationTable) releaseSubjects(holder *operation) {
 	holder.isResolved = true
+	t.countTransaction(holder.transactionID, -1)
 	if holder.isDisplaced && t.displaced[string(holder.data)] == holder {
 		delete(t.displaced, string(holder.data))
 	}

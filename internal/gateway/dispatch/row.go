@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
@@ -54,8 +55,10 @@ type Row struct {
 	// subjects holds the ID and then any UETR of a transfer, or the account of a status record. It is empty for
 	// any other instruction, which may execute more than once.
 	subjects []payment.Subject
-	date     payment.Date
-	kind     payment.Kind
+	// transactionID is the result of outgoingindex.GetSecondaryTransactionID. Any number of payments may share it.
+	transactionID string
+	date          payment.Date
+	kind          payment.Kind
 	// isLiquidity marks a funding or a defunding.
 	isLiquidity bool
 	// isCompact marks a transfer with a field that needs payment.CompactVersion.
@@ -83,6 +86,7 @@ func NewRow(data []byte) Row {
 		return row
 	}
 	row.subjects = []payment.Subject{{Kind: payment.SubjectPaymentID, Text: string(decoded.ID)}}
+	row.transactionID = outgoingindex.GetSecondaryTransactionID(decoded)
 	row.isCompact = decoded.Version >= payment.CompactVersion
 	row.expiresAt = decoded.ExpiresAt
 	if len(decoded.UETR) > 0 {
@@ -124,6 +128,14 @@ func NewUnresolvedReturn(request *payment.Return, refusal payment.Reason) Row {
 		returnDigest: request.GetDigest(),
 		publicDigest: request.GetPublicDigest(),
 	}
+}
+
+// listFencedSubjects returns the subjects whose refusal records make a request with the row stale. They begin with subjects.
+func (r *Row) listFencedSubjects() []payment.Subject {
+	if r.transactionID == "" {
+		return r.subjects
+	}
+	return append(slices.Clip(r.subjects), payment.Subject{Kind: payment.SubjectPaymentID, Text: r.transactionID})
 }
 
 // getDigest identifies the public content of a transfer. All attempts of a return have the same, whatever original they resolve.

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
@@ -137,7 +135,7 @@ func (s *Server) readPaymentMessages(ctx context.Context, body []byte, options p
 	}
 	err = readPayments()
 	if err != nil && hasDate {
-		calendar, readError := s.readCalendar(ctx)
+		calendar, readError := s.readCalendar(ctx, payment.CurrentDay)
 		if readError != nil {
 			// An earlier request may have made the payments.
 			return nil, dispatch.MarkUnknown(readError)
@@ -157,11 +155,11 @@ func (s *Server) readPaymentMessages(ctx context.Context, body []byte, options p
 	return statuses, nil
 }
 
-func (s *Server) readCalendar(ctx context.Context) (payment.Result, error) {
+func (s *Server) readCalendar(ctx context.Context, date payment.Date) (payment.Result, error) {
 	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
 		return payment.Result{}, err
 	}
-	_, calendar, err := s.orderDayRead(ctx, payment.CurrentDay)
+	_, calendar, err := s.orderDayRead(ctx, date)
 	return calendar, err
 }
 
@@ -208,64 +206,4 @@ func (t *transactionStatus) setIdentifiers(transfer payment.Transfer) {
 	if transfer.Purpose != payment.PurposeReturn {
 		original.InstructionID = transfer.InstructionID
 	}
-}
-
-func (s *Server) executeStatusRequestMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
-	requests, err := iso20022.ReadStatusRequests(bytes.NewReader(x.body))
-	if err != nil {
-		return nil, newMessageError(err)
-	}
-	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
-		return nil, err
-	}
-	// With a term, the concurrent lookups do not modify x.
-	if _, err := s.waitForTerm(ctx, x); err != nil {
-		return nil, err
-	}
-	if err := s.verifyCaller(ctx, x); err != nil {
-		return nil, err
-	}
-	statuses := make([]transactionStatus, len(requests))
-	var lookups errgroup.Group
-	for index := range requests {
-		lookups.Go(func() (err error) {
-			statuses[index], err = s.lookUpStatus(ctx, x, &requests[index])
-			return err
-		})
-	}
-	return statuses, lookups.Wait()
-}
-
-func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso20022.StatusRequest) (status transactionStatus, err error) {
-	status.reported.Original = request.Original
-	found := dispatch.Outcome{State: dispatch.StateAbsent}
-	for index := 0; index < len(request.Subjects) && err == nil && found.State == dispatch.StateAbsent; index++ {
-		found, err = s.findPayment(ctx, x, &lookup{subject: request.Subjects[index], isFencing: true})
-	}
-	switch {
-	case err != nil:
-	case found.State == dispatch.StatePending:
-		status.outcome.IsPending = true
-	case found.State == dispatch.StateAbsent:
-		status.outcome.IsUnknown, err = s.mayHaveLostRecord(ctx, request)
-		status.outcome.IsAbsent = !status.outcome.IsUnknown
-	default:
-		transfer := dispatch.DecodeTransfer(found.Record)
-		outcome := newOutcome(transfer.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: found.Record})
-		status.outcome = iso20022.NewOutcome(&outcome)
-		status.setIdentifiers(transfer)
-	}
-	return status, err
-}
-
-// mayHaveLostRecord reports whether the payment of request may have executed although a lookup has not found it.
-func (s *Server) mayHaveLostRecord(ctx context.Context, request *iso20022.StatusRequest) (bool, error) {
-	if request.Subjects[0].Kind == payment.SubjectUETR && s.Committee.Version == protocol.Version1 {
-		return true, nil
-	}
-	if request.Date == 0 {
-		return false, nil
-	}
-	calendar, err := s.readCalendar(ctx)
-	return request.Date < calendar.Cutoff, err
 }

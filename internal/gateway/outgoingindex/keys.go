@@ -16,6 +16,8 @@ const (
 	accountKeyPrefix  = "\x01"
 	refusalKeyPrefix  = "\x02"
 	outcomeKeyPrefix  = "\x03"
+	// transactionKeyPrefix keeps the many payments that may share a transaction ID out of the probes for a payment ID.
+	transactionKeyPrefix = "\x04"
 )
 
 const uetrLength = 36
@@ -26,6 +28,8 @@ type identifiers struct {
 	paymentID string
 	// uetr may be empty.
 	uetr string
+	// transactionID is the result of GetSecondaryTransactionID.
+	transactionID string
 	// originalKey is empty unless the record is a return.
 	originalKey string
 	// outcomeKey is set only in a record of payment.KindRecordOutcome, whose other fields are empty.
@@ -51,6 +55,7 @@ func (r *Record) getIdentifiers() (identifiers, error) {
 		return identifiers{outcomeKey: getOutcomeKey(payment.GetRecordedReservation(r.Instruction))}, nil
 	}
 	keys := identifiers{paymentID: string(instruction.ID), uetr: string(instruction.UETR), isDated: instruction.Date != 0}
+	keys.transactionID = GetSecondaryTransactionID(instruction)
 	if instruction.Purpose == payment.PurposeReturn {
 		original := instruction.CopyOriginal()
 		keys.originalKey = GetPositionKey(original.Sequence, original.Index)
@@ -113,11 +118,14 @@ func getLiteralID(refusal []byte) string {
 	return string(instruction.ID)
 }
 
-// appendSubjectKeys appends the keys that release v0.4.0 does not index: a clean ID, and those of a refusal.
+// appendSubjectKeys appends the keys that release v0.4.0 does not index: a clean ID, a transaction ID, and those of a refusal.
 func (keys *identifiers) appendSubjectKeys(listed []string) []string {
 	if keys.refusal != nil {
 		subjectKey := getSubjectKey(keys.refusal.Subject)
 		return appendDistinct(listed, subjectKey, getRefusalKey(subjectKey))
+	}
+	if keys.transactionID != "" {
+		listed = append(listed, transactionKeyPrefix+keys.transactionID)
 	}
 	if cleanID := payment.CleanPaymentID(keys.paymentID); cleanID != keys.paymentID {
 		return appendDistinct(listed, cleanID)

@@ -24,10 +24,12 @@ const (
 
 	neverReceivedCode = "AG09"
 	// narrativeCode is the status reason code that refers to the additional information.
-	narrativeCode        = "NARR"
-	repeatedInformation  = "repeated: this is the outcome of an earlier submission; it was not executed again"
-	shortenedInformation = "shortened: the creditor received only the beginning of the remittance information"
-	unknownInformation   = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
+	narrativeCode          = "NARR"
+	repeatedInformation    = "repeated: this is the outcome of an earlier submission; it was not executed again"
+	shortenedInformation   = "shortened: the creditor received only the beginning of the remittance information"
+	unknownInformation     = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
+	ambiguousInformation   = "ambiguous: several payments have this OrgnlTxId; state OrgnlUETR, or a payment ID in OrgnlTxId"
+	missingDateInformation = "date missing: not found in the duplicate window; state OrgnlTxRef/IntrBkSttlmDt or AccptncDtTm"
 )
 
 // uetrPattern is the schema's UUIDv4Identifier.
@@ -146,6 +148,8 @@ type Outcome struct {
 	IsRepeated bool
 	// IsPending means that the payment has no final outcome yet, and IsAbsent that the gateway has never received it.
 	IsPending, IsAbsent bool
+	// IsAmbiguous means that a status request names several payments, and NeedsDate that it may name a forgotten one.
+	IsAmbiguous, NeedsDate bool
 	// Sequence is zero if the payment has no position.
 	Sequence uint64
 	Index    uint32
@@ -174,12 +178,14 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 	case outcome.IsAbsent:
 		status.Status = "RJCT"
 		status.Reasons = []statusReason{{Reason: &reasonCode{Code: neverReceivedCode}, Information: api.CodeNotFound}}
+	case outcome.IsAmbiguous:
+		status.setUnknown(ambiguousInformation)
+	case outcome.NeedsDate:
+		status.setUnknown(missingDateInformation)
 	case outcome.Reason == payment.ReasonNotReserved:
-		status.Status = "PDNG"
-		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: outcome.Reason.String()}}
+		status.setUnknown(outcome.Reason.String())
 	case outcome.IsUnknown:
-		status.Status = "PDNG"
-		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: unknownInformation}}
+		status.setUnknown(unknownInformation)
 	case outcome.Reason != payment.ReasonNone:
 		status.Status = "RJCT"
 		code := cmp.Or(outcome.PayeeReason, reasonCodes[outcome.Reason], narrativeCode)
@@ -198,6 +204,11 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 	}
 	status.setIdentifiers(reported)
 	return w.encoder.Encode(status)
+}
+
+func (s *transactionStatus) setUnknown(information string) {
+	s.Status = "PDNG"
+	s.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: information}}
 }
 
 // setIdentifiers repeats the identifiers of reported. The readers accept some that the schema does

@@ -48,7 +48,7 @@ var (
 		element: "FIToFIPmtStsReq", groupElement: "OrgnlGrpInf", transactionElement: "TxInf", maxCount: MaxStatusRequests,
 		fieldNames: map[string]string{
 			"OrgnlMsgId": "OrgnlMsgId", "OrgnlGrpInf/OrgnlMsgId": "OrgnlMsgId", "OrgnlMsgNmId": "OrgnlMsgNmId", "OrgnlGrpInf/OrgnlMsgNmId": "OrgnlMsgNmId",
-			"OrgnlTxId": "OrgnlTxId", "OrgnlUETR": "OrgnlUETR", "OrgnlTxRef/IntrBkSttlmDt": "IntrBkSttlmDt",
+			"OrgnlTxId": "OrgnlTxId", "OrgnlUETR": "OrgnlUETR", "OrgnlTxRef/IntrBkSttlmDt": "IntrBkSttlmDt", "AccptncDtTm": "AccptncDtTm",
 		},
 	}
 )
@@ -226,10 +226,10 @@ func (r *reference) parseDecision(clusterID protocol.Hash) (payment.Decision, er
 
 // StatusRequest asks for the outcome of one of the member's payments.
 type StatusRequest struct {
-	// Subjects has the TxId as a payment ID, the UETR, or both in this order. A payment that was sent as JSON may have another ID than its TxId.
-	Subjects []payment.Subject
-	// Date is the settlement date that the request states, or 0.
-	Date payment.Date
+	// TransactionID, UETR in lower case, or both are set.
+	TransactionID, UETR string
+	// EarliestDay is a business day before which the payment has not executed, or 0 if the request implies none.
+	EarliestDay payment.Date
 	// Original has the identifiers that the request states.
 	Original paymentfile.OriginalIDs
 }
@@ -262,17 +262,30 @@ func (r *reference) parseStatusRequest() (request StatusRequest, err error) {
 		if err := paymentfile.CheckNewID(paymentID, r.line, "OrgnlTxId"); err != nil {
 			return request, err
 		}
-		request.Subjects = append(request.Subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: paymentID})
+		request.TransactionID = paymentID
 	}
 	if uetr := strings.ToLower(original.UETR); uetr != "" {
 		if payment.ValidateUETR(uetr) != nil {
 			return request, paymentfile.NewError(r.line, "OrgnlUETR", "is %.40q, expected a UUID", original.UETR)
 		}
-		request.Subjects = append(request.Subjects, payment.Subject{Kind: payment.SubjectUETR, Text: uetr})
+		request.UETR = uetr
 	}
-	if len(request.Subjects) == 0 {
+	if request.TransactionID == "" && request.UETR == "" {
 		return request, paymentfile.NewError(r.line, "OrgnlTxId", "is missing, and so is OrgnlUETR")
 	}
-	request.Date, err = parseOriginalDate(xmlField{name: "OrgnlTxRef/IntrBkSttlmDt", text: r.fields["IntrBkSttlmDt"], line: r.line})
+	request.EarliestDay, err = r.parseEarliestDay()
 	return request, err
+}
+
+// acceptanceDayMargin bounds the number of days by which a business day precedes the date of the same instant in any time zone.
+const acceptanceDayMargin = 2
+
+func (r *reference) parseEarliestDay() (payment.Date, error) {
+	date, err := parseOriginalDate(xmlField{name: "OrgnlTxRef/IntrBkSttlmDt", text: r.fields["IntrBkSttlmDt"], line: r.line})
+	if date != 0 || err != nil {
+		return date, err
+	}
+	dateText, _, _ := strings.Cut(r.fields["AccptncDtTm"], "T")
+	date, err = parseOriginalDate(xmlField{name: "AccptncDtTm", text: dateText, line: r.line})
+	return max(date, acceptanceDayMargin) - acceptanceDayMargin, err
 }

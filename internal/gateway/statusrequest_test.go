@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+const transactionElement = "<OrgnlTxId>tx</OrgnlTxId>"
+
+func newPaymentOfTransaction(id, amount string) api.Payment {
+	submitted := newPayment(id, amount)
+	submitted.TransactionID = "tx"
+	return submitted
+}
+
+func TestStatusRequestFindsAPaymentByItsTransactionID(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, request := cluster.startPayer(), formatStatusRequest(transactionElement, "<OrgnlTxId>json</OrgnlTxId>", "<OrgnlTxId>other</OrgnlTxId>")
+	cluster.withholdPayment("json")
+	waitForOutcome := payer.startPayment(api.NewPaymentRequest, newPaymentOfTransaction("json", "1"))
+	cluster.waitForRequests(1)
+	payer.requireReport("", formatStatusRequest(transactionElement), "tx PDNG")
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	require.Equal(t, waitForOutcome().Status, payment.StatusSettled)
+	const expected = "tx ACSC, tx ACSC, other RJCT AG09 not_found"
+	payer.requireReport("", request, expected)
+	payer.stop()
+	cluster.removeOutbox()
+	cluster.startPayer().requireReport("", request, expected)
+}
+
+func TestStatusRequestFindsAReservedPaymentByItsTransactionID(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer, submitted := cluster.startManualPayee(), cluster.startPayer(), newInstantPayment("json", longDeadline)
+	submitted.TransactionID = "tx"
+	waitForOutcome := payer.startPayment(api.NewPaymentRequest, submitted)
+	reserved := payee.waitForReservation("json")
+	payer.requireReport("", formatStatusRequest(transactionElement), "tx PDNG")
+	payee.decidePayment(reserved, false, "AC04")
+	waitForOutcome()
+	payer.requireReport("", formatStatusRequest(transactionElement), "tx RJCT AC04 rejected_by_payee")
+}
+
+func TestRejectionOfATransactionIDStopsEarlierRequests(t *testing.T) {
+	for _, test := range []struct{ name, rejectedID, expected string }{
+		{"absent", "", "tx RJCT AG09 not_found"},
+		{"rejected under that ID", "tx", "tx RJCT AM04 insufficient_funds"},
+		{"rejected under another ID", "first", "tx RJCT AM04 insufficient_funds"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			payer := cluster.startPayer()
+			if test.rejectedID != "" {
+				payer.requireOutcomes("insufficient_funds", newPaymentOfTransaction(test.rejectedID, "99999999"))
+			}
+			payer.requireReport("", formatStatusRequest(transactionElement), test.expected)
+			late := newPaymentOfTransaction("late", "1")
+			require.Equal(t, payer.sendWithoutRedirect("/v1/payments", late), http.StatusTemporaryRedirect)
+			cluster.requireTotalPaid(0)
+			payer.requireSettled(late)
+		})
+	}
+}
+
+func TestStatusRequestDoesNotChooseAmongPaymentsWithOneTransactionID(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, rejected, settled := cluster.startPayer(), newPayment("tx", "99999999"), newPaymentOfTransaction("second", "1")
+	rejected.UETR, settled.UETR = getUETR(1), getUETR(2)
+	payer.requireOutcomes("insufficient_funds settled", rejected, settled)
+	formatUETR := func(index int) string { return transactionElement + "<OrgnlUETR>" + getUETR(index) + "</OrgnlUETR>" }
+	payer.requireReport("", formatStatusRequest(transactionElement), "tx PDNG NARR ambiguous")
+	payer.requireReport("", formatStatusRequest(formatUETR(1), formatUETR(2), formatUETR(3)), "tx RJCT AM04 insufficient_funds, tx ACSC, tx RJCT AG09 not_found")
+}
+
+func TestStatusRequestWithoutADateDoesNotDenyAForgottenPayment(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	payer.requireSettled(cluster.newDatedPayment("tx", 0))
+	formatAcceptance := func() string {
+		return "<AccptncDtTm>" + cluster.chain.GetTime().Format(time.RFC3339) + "</AccptncDtTm>"
+	}
+	firstAcceptance := formatAcceptance()
+	cluster.advanceDays(2 * windowDays)
+	payer.waitUntilReady()
+	today := "<OrgnlTxRef><IntrBkSttlmDt>" + payment.GetDate(cluster.chain.GetTime()).String() + "</IntrBkSttlmDt></OrgnlTxRef>"
+	const other = "<OrgnlTxId>new</OrgnlTxId>"
+	payer.requireReport("", formatStatusRequest(transactionElement, transactionElement+firstAcceptance, other+today, other+formatAcceptance()),
+		"tx PDNG NARR date, tx PDNG NARR outcome, new RJCT AG09 not_found, new RJCT AG09 not_found")
+}
