@@ -1,6 +1,6 @@
 # Review of the envelope
 
-A model that wrote none of the encryption reviewed afab19fe and 39e5403b against [the specification](../docs/integrating/privacy.md). It read the code, and ran four replicas and separate
+A model that wrote none of the encryption reviewed afab19fe and 39e5403b against [the specification](../docs/reference/receipt-format.md#envelopes). It read the code, and ran four replicas and separate
 gateways as processes. This is no audit by a cryptographer, and nothing was proved.
 
 **Result.** It found no way for a third member to read or alter an envelope, and no reuse of a key stream. The faults were in the handling of key files, and in what the manual left out.

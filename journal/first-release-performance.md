@@ -134,7 +134,7 @@ The rate at which each stage alone would use up the machine, from unit costs, wi
 | `verify` | 0.04 | 1.2 | 11 | 2,100 |
 
 In the large run, p50 / p99 were 5.2 / 9.1 ms through the Go client at 400,000/s and 5.4 / 8.8 ms through one gateway at 40,000/s.
-[api.md](../docs/integrating/api.md#performance) has more of the gateway's figures, and the [journal](commands.md) the remaining bottlenecks.
+[The performance page](../docs/performance.md) has more of the gateway's figures, and the [journal](commands.md) the remaining bottlenecks.
 
 ## Run the suite
 

@@ -1,7 +1,7 @@
 # Protocol version 5
 
 Version 5 adds [cancellations and refusal records](record-encoding.md), a tighter transfer, deadlines, envelopes, settlement accounts, acceptance, participants and one hash pass.
-This page allocates their bytes, and keeps the options that were weighed before they were built. The layouts are in [the ledger](../docs/concepts/ledger.md#encoding) and [receipts](../docs/integrating/receipts.md).
+This page allocates their bytes, and keeps the options that were weighed before they were built. The layouts are in [the ledger](../docs/internals/ledger.md#encoding) and [receipts](../docs/reference/receipt-format.md).
 None of the rules has been model-checked, and no cryptographer has reviewed the envelope.
 
 ## Rules for every part
@@ -46,7 +46,7 @@ Only [block time](block-time.md) decides whether a payment has [expired](../docs
 
 ## 3. Envelope
 
-The [built construction](../docs/integrating/privacy.md#encryption) has the overhead of the last two rows below. It differs from the plan in two ways: it uses ChaCha20-Poly1305 under a hash
+The [built construction](../docs/reference/receipt-format.md#envelopes) has the overhead of the last two rows below. It differs from the plan in two ways: it uses ChaCha20-Poly1305 under a hash
 that commits to the key, and the members' gateway keys in place of a list of encryption keys in the ledger. Using a signing key for both is the point that most needs a review.
 
 | Construction | Overhead, bytes | Standard load, bytes | µs to seal 32 bytes, three runs |

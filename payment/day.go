@@ -184,7 +184,7 @@ func PeekDayEnd(summary []byte) (lastSequence uint64, closeTime int64) {
 // GetDigest returns the SHA-256 hash of AppendSummary, which covers the flows through FlowsDigest.
 func (day *Day) GetDigest() [sha256.Size]byte { return sha256.Sum256(day.AppendSummary(nil)) }
 
-// AppendDay appends the summary of day and any flows. docs/integrating/clearing.md has the layout.
+// AppendDay appends the summary of day and any flows. docs/reference/receipt-format.md has the layout.
 func AppendDay(buffer []byte, day *Day) []byte {
 	if buffer = day.AppendSummary(buffer); day.HasFlows {
 		return AppendFlows(buffer, day.Flows)

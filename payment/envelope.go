@@ -7,7 +7,7 @@ import (
 )
 
 // An envelope is the sender's and the recipient's key number (varints), a salt, the ciphertext and a tag. Its plaintext is
-// the reference, the details, hidden accounts, a return's digest, and zeros. docs/integrating/privacy.md specifies the encryption.
+// the reference, the details, hidden accounts, a return's digest, and zeros. docs/reference/receipt-format.md specifies the encryption.
 const (
 	// EnvelopeSaltSize is in bytes.
 	EnvelopeSaltSize = 6

@@ -34,7 +34,7 @@
 //	read position   kind
 //	set settlement account kind, size of the bank code (1 byte), bank code, account ID
 //
-// docs/concepts/ledger.md has every layout, including those of protocol version 1.
+// docs/internals/ledger.md has every layout, including those of protocol version 1.
 package payment
 
 import (

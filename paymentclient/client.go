@@ -18,7 +18,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// Error is a gateway's refusal. docs/integrating/api.md lists the values of its field Code.
+// Error is a gateway's refusal. docs/reference/codes.md lists the values of its field Code.
 type Error = api.Error
 
 // Config describes the gateways of one member.

@@ -11,7 +11,7 @@ import (
 	"mirova.example/viewsync/internal/query"
 )
 
-// Receipt proves its field Payment. Its JSON form is the document of docs/integrating/receipts.md.
+// Receipt proves its field Payment. Its JSON form is the document of docs/reference/receipt-format.md.
 type Receipt = receipt.Receipt
 
 // GetReceipt returns the receipt of the payment at a position, which the member sent or received. A payer

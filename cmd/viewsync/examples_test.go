@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"errors"
 	"go/build"
 	"os"
@@ -99,16 +98,8 @@ func TestReadmePaymentWalkthrough(t *testing.T) {
 
 	basePort := reserveBasePort(t, 4)
 	local := newViewsyncCommand(t, append(strings.Fields(blocks[1])[1:], "--base-port", strconv.Itoa(basePort))...)
-	output, err := local.StdoutPipe()
-	require.NoError(t, err)
-	local.Stderr = local.Stdout
-	require.NoError(t, local.Start())
-	defer func() { require.NoError(t, errors.Join(local.Process.Signal(os.Interrupt), local.Wait())) }()
-	for lines := bufio.NewScanner(output); !strings.Contains(lines.Text(), "ready"); {
-		if !lines.Scan() {
-			t.Fatal("viewsync local ended before the cluster was ready")
-		}
-	}
-	commands := strings.ReplaceAll(blocks[2], strconv.Itoa(config.DefaultBasePort+3), strconv.Itoa(basePort+3))
+	stopCluster := startLocalCommand(t, local)
+	defer stopCluster()
+	commands := moveGatewayPorts(blocks[2], basePort)
 	requireContains(t, runProgram(t, "bash", "-e", "-c", commands), `{"id":"invoice-1","status":"settled"`, "Valid: 2 replicas", "file-1,settled")
 }

@@ -1,4 +1,4 @@
-// Verifies a receipt as docs/integrating/receipts.md specifies it. It shares no code with viewsync.
+// Verifies a receipt as docs/reference/receipt-format.md specifies it. It shares no code with viewsync.
 //
 //   node examples/node/receipt.mjs cluster/cluster.toml receipt.json
 import assert from "node:assert/strict";

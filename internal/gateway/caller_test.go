@@ -38,7 +38,7 @@ var loadOpenAPI = sync.OnceValues(func() (*openapi3.T, routers.Router) {
 	return document, router
 })
 
-// The limits that docs/integrating/api.md states.
+// The limits that docs/reference/limits.md states.
 const (
 	maxTimeout       = time.Minute
 	transferTimeout  = 30 * time.Second

@@ -32,7 +32,7 @@ func TestResentReturnDoesNotSettleAgainstAnotherOriginal(t *testing.T) {
 	}
 }
 
-// The return has its own date, as docs/integrating/clearing.md advises, and that date is within the duplicate window at the resend.
+// The return has its own date, as docs/reference/earlier-versions.md advises, and that date is within the duplicate window at the resend.
 func TestResentDatedReturnIsNotRejectedAfterItHasSettled(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee, submitted := cluster.startGateway(0), newReturn("return-1", "6", api.Original{ID: "invoice-1001"})

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// ReceiptVersion is the format of new receipts whose epoch proofs fit. docs/integrating/receipts.md specifies it.
+	// ReceiptVersion is the format of new receipts whose epoch proofs fit. docs/reference/receipt-format.md specifies it.
 	ReceiptVersion = 2
 	// deltaReceiptVersion differs only in that each epoch proof is a proofDelta.
 	deltaReceiptVersion = 3

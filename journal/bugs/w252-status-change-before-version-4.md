@@ -15,7 +15,7 @@ A call without a fencing token now gets 504 if its payer ends before version 4. 
 
 ## Cost
 
-Before version 4, each attempt with a sequence reads the blocks since that sequence, at the rate of a [stream](../../docs/integrating/api.md#performance). At that rate and 40,000 payments a second, a retry that is
+Before version 4, each attempt with a sequence reads the blocks since that sequence, at the rate of a stream. At that rate and 40,000 payments a second, a retry that is
 minutes old exceeds every timeout and gets 503, and the caller must start a new change. Once version 4 is active, a new change reads nothing.
 
 ## What no new program can fix

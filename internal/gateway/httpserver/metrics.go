@@ -13,7 +13,7 @@ import (
 	"mirova.example/viewsync/internal/payments/api"
 )
 
-// callMetrics describe the calls of the HTTP API. docs/integrating/api.md lists them.
+// callMetrics describe the calls of the HTTP API. docs/operating/gateway.md lists them.
 type callMetrics struct {
 	calls     *prometheus.CounterVec
 	durations *prometheus.HistogramVec

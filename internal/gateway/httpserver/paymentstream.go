@@ -18,7 +18,7 @@ import (
 	"mirova.example/viewsync/internal/support/wait"
 )
 
-// Limits of POST /v1/payment-stream. docs/integrating/payment-stream.md lists them.
+// Limits of POST /v1/payment-stream. docs/reference/limits.md lists them.
 const (
 	maxPaymentStreams = 64
 	// streamWindowSize bounds the bytes of one stream's lines whose responses have not been written. A line counts

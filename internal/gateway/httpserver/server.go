@@ -39,7 +39,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// Limits of the API. docs/integrating/api.md lists them.
+// Limits of the API. docs/reference/limits.md lists them.
 const (
 	defaultTimeout = 10 * time.Second
 	maxTimeout     = time.Minute

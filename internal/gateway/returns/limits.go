@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/support/workerpool"
 )
 
-// Limits of the requests that wait for an index or for history. docs/integrating/api.md lists them.
+// Limits of the requests that wait for an index or for history. docs/internals/client.md lists them.
 const (
 	// returnBudget bounds the total body size of the requests with returns. Half of it, which fits the largest batch,
 	// may wait for an index.

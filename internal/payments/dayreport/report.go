@@ -1,5 +1,5 @@
 // Package dayreport reads business days from a cluster, and creates and checks the signed report of a
-// closed one. docs/integrating/clearing.md specifies it.
+// closed one. docs/reference/receipt-format.md specifies it.
 package dayreport
 
 import (

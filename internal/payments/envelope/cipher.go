@@ -1,4 +1,4 @@
-// Package envelope encrypts the reference and the details of a payment for its two members. docs/integrating/privacy.md specifies the
+// Package envelope encrypts the reference and the details of a payment for its two members. docs/reference/receipt-format.md specifies the
 // construction, and journal/private-details.md has the alternatives.
 package envelope
 

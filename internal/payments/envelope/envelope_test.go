@@ -144,7 +144,7 @@ func TestEveryChangedByteMakesAnEnvelopeUnreadable(t *testing.T) {
 	}
 }
 
-// The test follows docs/integrating/privacy.md with the libraries' plain functions.
+// The test follows docs/reference/receipt-format.md with the libraries' plain functions.
 func TestEnvelopeFollowsItsSpecification(t *testing.T) {
 	c := newTestCluster()
 	sealed := sealTransfer(t, c.newKeyring(0), sampleTransfer, 1)

@@ -12,7 +12,7 @@ import (
 )
 
 // The descriptive elements say nothing about whether, when or to whom the ledger moves money, apart from the values
-// that elementChecker tests. Each is a path with everything below it. docs/integrating/files.md lists them.
+// that elementChecker tests. Each is a path with everything below it. docs/reference/iso20022.md summarizes them.
 const (
 	descriptiveGroupElements       = "CreDtTm BtchBookg PmtTpInf InstgAgt InstdAgt SttlmInf/SttlmMtd SttlmInf/ClrSys"
 	descriptiveTransactionElements = "PmtTpInf SttlmPrty SttlmTmIndctn XchgRate ChrgBr ChrgsInf InstgAgt InstdAgt"

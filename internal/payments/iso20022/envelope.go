@@ -15,7 +15,7 @@ import (
 
 // An envelope is everything outside the pacs.008 and pacs.004 messages of a file. An element that holds other
 // elements may have any name. Any other element is a statement about the file, such as a test flag, so it must be
-// descriptive or have a value that envelopeChecker accepts. docs/integrating/files.md lists them.
+// descriptive or have a value that envelopeChecker accepts. docs/reference/iso20022.md summarizes them.
 var (
 	// descriptiveEnvelopeElements are accepted with everything below them that checkValue does not read.
 	descriptiveEnvelopeElements = strings.Fields(

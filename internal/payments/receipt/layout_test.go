@@ -19,7 +19,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// documentedVerifier follows docs/integrating/receipts.md with the standard library alone.
+// documentedVerifier follows docs/reference/receipt-format.md with the standard library alone.
 type documentedVerifier struct {
 	*testing.T
 	// version and epoch are encoded as in a statement.

@@ -1,5 +1,5 @@
 // Package receipt creates and checks portable proofs of a payment's position, time and outcome. A receipt is a
-// query.Receipt with the payment in readable form. docs/integrating/receipts.md specifies it.
+// query.Receipt with the payment in readable form. docs/reference/receipt-format.md specifies it.
 package receipt
 
 import (

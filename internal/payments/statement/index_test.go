@@ -55,7 +55,7 @@ func (h *history) readPayments(index Index, isIncoming bool, blocks blockRange) 
 	}, func(*api.OrderedPayment) bool { return true })
 }
 
-// filterPayments is readPayments by the definitions of docs/integrating/api.md, without any code of the index.
+// filterPayments is readPayments by the definitions of docs/integrating/receiving.md, without any code of the index.
 func (h *history) filterPayments(member protocol.MemberID, isIncoming bool, blocks blockRange) string {
 	return h.describePayments(blocks, func(first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error) {
 		return h.reader.ReadEntries(h.t.Context(), first, last)
