@@ -1,5 +1,5 @@
 # Prometheus alert rules for one member's replica. They expect a scrape job named viewsync.
-# docs/operating/monitoring.md says what to do about each.
+# docs/reference/problems.md says what to do about each.
 groups:
   - name: viewsync
     rules:

@@ -241,7 +241,7 @@ func TestMetricsFollowConventionsAndCoverAlertsAndDocumentation(t *testing.T) {
 	}
 	namePattern := regexp.MustCompile(`viewsync_\w+`)
 	exported := namePattern.FindAllString(body, -1)
-	for _, path := range []string{"../deploy/alerts.yml", "../docs/operating/monitoring.md"} {
+	for _, path := range []string{"../deploy/alerts.yml", "../docs/operating/monitoring.md", "../docs/reference/metrics.md"} {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)

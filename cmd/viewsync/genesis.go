@@ -54,7 +54,7 @@ func (f *clusterFlags) addClusterFlags(command *cobra.Command, options *config.C
 	flags.Uint64Var(&options.Checkpoint.IntervalBlocks, "checkpoint-blocks", options.Checkpoint.IntervalBlocks,
 		"checkpoint interval in blocks")
 	flags.DurationVar(&options.Protocol.StatusInterval.Duration, "status-interval", 0,
-		"period of heartbeats and retransmission (default 100ms, or 2ms per replica if that is more)")
+		"period of heartbeats and retransmission (default 100ms, plus 2ms for each replica above 100)")
 	flags.DurationVar(&options.Protocol.BaseTimeout.Duration, "base-timeout", 0, "view timeout on a fast network (default 5 status intervals)")
 	flags.Uint32Var(&options.Protocol.LaneWeight, "lane-weight", 0,
 		"bytes of unordered requests that one replica accepts (default 32 MiB / replicas, within 1 to 4 MiB)")

@@ -25,7 +25,7 @@ type proposalSyntax struct {
 
 var proposalSyntaxes = []proposalSyntax{
 	{governance.KindAdd, "add DESCRIPTOR", "Add a firm, which votes once its replica has caught up", "add epsilon.toml"},
-	{governance.KindAddObserver, "add-observer DESCRIPTOR", "Add an auditor or a standby site, which does not vote", "add-observer auditor.toml"},
+	{governance.KindAddObserver, "add-observer DESCRIPTOR", "Add a firm whose replica does not vote, such as an auditor", "add-observer auditor.toml"},
 	{governance.KindAddParticipants, "add-participants DESCRIPTOR...", "Add up to 500 firms that run only a gateway", "add-participants banks/*.toml"},
 	{governance.KindPromote, "promote MEMBER", "Make an observer a voter", "promote 31"},
 	{governance.KindRemove, "remove MEMBER", "Remove a member for good", "remove 7 --evidence evidence.json"},

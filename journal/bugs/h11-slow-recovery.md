@@ -1,6 +1,6 @@
 # Slow recovery after an outage or a lost disk (open)
 
-Known from the project's own measurements, in [the entry on overload](../gateway-overload.md) and [the checkpoint page](../../docs/operating/checkpoints.md#recovery-times).
+Known from the project's own measurements, in [the entry on overload](../gateway-overload.md) and [the checkpoint page](../../docs/performance.md).
 
 ## Many retrying callers
 

@@ -17,7 +17,7 @@ The rebuilt entries are durable before `head` changes, so a crash repeats the wo
 - The first fix kept the newer log only if an index file still located its blocks. A copy in name order replaces the index before the segments.
 - Continuing from every leftover broke the repetition of an interrupted `UndoRollback`, whose new segment is a leftover too. A single segment with only a summary is still deleted.
 
-**Limits.** None breaks a promise. A [restore](../../docs/operating/history.md#restore) of at most f replicas at once works even without `data/`, and each case leaves more than that.
+**Limits.** None breaks a promise. A [restore](../../docs/operating/runbook.md#lost-damaged-or-restored-disk) of at most f replicas at once works even without `data/`, and each case leaves more than that.
 
 | Limit | Why the promises hold | Test |
 |---|---|---|

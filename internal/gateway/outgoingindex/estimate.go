@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/storage/recordstore"
 )
 
-// The rates of a recovery, from docs/operating/gateway.md. A download is assumed to get 80% of 1 Gbit/s.
+// The rates of a recovery, from docs/performance.md. A download is assumed to get 80% of 1 Gbit/s.
 const (
 	rebuiltPaymentsPerSecond = 500_000
 	rebuiltBlocksPerSecond   = 5_000

@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/network/listener"
 )
 
-// Limits of one connection. docs/operating/monitoring.md lists them.
+// Limits of one connection. docs/internals/health.md lists them.
 const (
 	maxHeaderSize = 8 << 10
 	readTimeout   = 5 * time.Second

@@ -184,7 +184,7 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 	return err
 }
 
-// rotateKeys follows the steps of docs/operating/membership.md for gateways on other hosts.
+// rotateKeys follows the steps of docs/operating/keys.md for gateways on other hosts.
 func (b *bank) rotateKeys(ctx context.Context) error {
 	const nextKeyName = config.GatewayKeyFileName + config.NextKeySuffix
 	directory := b.deployment.getMemberDirectory(b.member)
