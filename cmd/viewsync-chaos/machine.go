@@ -6,6 +6,7 @@ import (
 	"debug/buildinfo"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -86,12 +87,15 @@ func (f *machineFlags) getReplicaCommand(directory string, behaviors []string, b
 	return append([]string{f.executable}, getReplicaArguments(directory, behaviors, byzantineReplicas, seed)...)
 }
 
-// runScenario runs s in a temporary directory, and writes its HTML report and its replicas' output.
+// runScenario runs s in a temporary directory, and writes its HTML report, its timeline and its replicas' output.
 func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (result *report.Result, err error) {
 	// The report of an earlier run must not pass for that of a run that is interrupted.
 	reportPath, outputPath := filepath.Join(f.outputDirectory, s.Name+".html"), filepath.Join(f.outputDirectory, s.Name+"-output")
-	if err := os.Remove(reportPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	timelinePath := filepath.Join(f.outputDirectory, s.Name+".svg")
+	for _, path := range []string{reportPath, timelinePath} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	directory, err := os.MkdirTemp(f.dataDirectory, "viewsync-chaos-")
 	if err != nil {
@@ -117,12 +121,16 @@ func (f *machineFlags) runScenario(ctx context.Context, s *scenario.Scenario) (r
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Create(reportPath)
-	if err != nil {
-		return nil, err
-	}
 	fmt.Fprintln(os.Stderr, "report:", reportPath)
-	return result, errors.Join(result.WriteHTML(file), file.Close())
+	return result, errors.Join(writeReportFile(reportPath, result.WriteHTML), writeReportFile(timelinePath, result.WriteTimelineSVG))
+}
+
+func writeReportFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
 }
 
 // describeBuild returns the module version of an executable, which names its commit, and its compiler.

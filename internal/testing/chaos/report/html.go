@@ -42,12 +42,7 @@ type page struct {
 // WriteHTML writes the result as one page that needs no other file and no script.
 func (r *Result) WriteHTML(output io.Writer) error {
 	duration := r.getDuration()
-	p := page{Result: r, Charts: r.buildCharts(duration), StateHeight: stateRowHeight * len(r.Replicas)}
-	for _, time := range getLinearTicks(duration, maxTimeTickCount) {
-		if time <= duration {
-			p.TimeTicks = append(p.TimeTicks, tick{getX(time, duration), FormatNumber(time) + " s"})
-		}
-	}
+	p := page{Result: r, Charts: r.buildCharts(duration), TimeTicks: getTimeTicks(duration), StateHeight: stateRowHeight * len(r.Replicas)}
 	for _, event := range r.Events {
 		p.EventTicks = append(p.EventTicks, tick{getX(event.Time, duration), event.Text})
 	}
@@ -56,6 +51,16 @@ func (r *Result) WriteHTML(output io.Writer) error {
 		p.StateSpans = append(p.StateSpans, findStateSpans(replica, points, duration)...)
 	}
 	return pageTemplate.Execute(output, p)
+}
+
+func getTimeTicks(duration float64) []tick {
+	var ticks []tick
+	for _, time := range getLinearTicks(duration, maxTimeTickCount) {
+		if time <= duration {
+			ticks = append(ticks, tick{getX(time, duration), FormatNumber(time) + " s"})
+		}
+	}
+	return ticks
 }
 
 func (r *Result) getDuration() float64 {

@@ -28,6 +28,23 @@ func TestHTMLEscapesTextAndStaysSmall(t *testing.T) {
 	}
 }
 
+func TestTimelineEscapesTextAndSortsRowsByView(t *testing.T) {
+	result := Result{Description: "<script>", Replicas: [][]ReplicaPoint{
+		{{Time: 0, State: "active", View: 3}, {Time: 10, State: "active", View: 3}},
+		{{Time: 0, State: StateCutOff, View: 1}, {Time: 5, State: "active", View: 3}, {Time: 10, State: "active", View: 3}},
+		nil,
+	}}
+	var image strings.Builder
+	require.NoError(t, result.WriteTimelineSVG(&image))
+	for _, expected := range []string{
+		"&lt;script&gt;", `class="cut_off" x="0" y="11" width="500"`, `class="active" x="500" y="11" width="500"`, `class="active" x="0" y="22" width="1000"`,
+	} {
+		if !strings.Contains(image.String(), expected) {
+			t.Errorf("the timeline lacks %s:\n%s", expected, &image)
+		}
+	}
+}
+
 func TestPathKeepsPeaks(t *testing.T) {
 	points := []point{{0, 0}, {500, 0}, {500.1, 10}, {500.2, 0}, {600, 0}, {1000, 0}}
 	actual := newChart("", 1000, false, []series{{points: points}}).Series[0].Path
