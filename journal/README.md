@@ -1,7 +1,7 @@
 # Journal
 
 Each page records one design decision: the problem, the options with their numbers, and what failed. A page describes the code of its day;
-[the manual](../README.md#documentation) describes the product. Notes on single bugs are in [bugs/](bugs/), under their IDs.
+[the manual](../docs/README.md) describes the product. Notes on single bugs are in [bugs/](bugs/), most under their IDs.
 
 ## Ordering and timing
 
@@ -15,7 +15,6 @@ Each page records one design decision: the problem, the options with their numbe
 - [View timeouts that follow failed views alone](view-timeout-backoff.md)
 - [Waits that no timeout rule can avoid](inherent-timing-bounds.md)
 - [Independent check of the new view timeouts and fetcher](timing-review.md)
-- [Tuning ignored a voted `base_timeout`](tuning-after-a-timeout-vote.md)
 - [A fixed leader order, a shuffled one, or demotion](leader-order.md)
 - [Leader placement](leader-placement.md)
 - [Liars at the near sites](near-liars.md)
@@ -51,7 +50,6 @@ Each page records one design decision: the problem, the options with their numbe
 
 - [Participants](participants.md)
 - [Epochs](epochs.md)
-- [Stored history was judged by the wrong epoch](epochs-in-stored-history.md)
 - [Deciding epoch changes](governance.md)
 - [Leftover proposals, and keys without a holder](vote-subjects.md)
 - [What identifies a cluster, and who may write a genesis log](cluster-identity.md)
@@ -65,7 +63,6 @@ Each page records one design decision: the problem, the options with their numbe
 - [What a replica deletes, and what it trusts](deleting-and-trusting.md)
 - [A stalled archive delays nothing else](archive-isolation.md)
 - [Archives that a replica can attest, at any age](archive-lifecycle.md)
-- [A failed archive mount kept the voter from running](archive-mount-stops-voter.md)
 - [Reading history from untrusted replicas](untrusted-history.md)
 
 ## Execution and ledger
@@ -105,9 +102,8 @@ Each page records one design decision: the problem, the options with their numbe
 - [The cost and limits of the dispatcher](gateway-dispatch.md)
 - [A response counts only if a gateway wrote it](gateway-responses.md)
 - [Single HTTP payments](http-payments.md)
-- [Lookups got 429 far below the rate limit](lookups-below-the-rate-limit.md)
-- [Uploads that queued behind a slow one never finished](queued-uploads-stall.md)
 - [Tokens and the access log](tokens.md)
+- [Token expiry and limits](token-limits.md)
 - [Stated rules in place of guesses in payment files](file-rules.md)
 - [Input that was ignored](ignored-input.md)
 - [The CPU cost of clients, honest and not](client-cost.md)
@@ -118,6 +114,7 @@ Each page records one design decision: the problem, the options with their numbe
 ## Operation
 
 - [Health that means something](health.md)
+- [Moving to a second site](second-site.md)
 - [Whether payments settle](settlement-status.md)
 - [Speed of init, export and submit](commands.md)
 - [31 replica processes on two cores](demo-on-small-machines.md)
@@ -125,6 +122,7 @@ Each page records one design decision: the problem, the options with their numbe
 ## Measurements
 
 - [The cost of each command](command-costs.md)
+- [What the fixes of v0.4.0 cost](cost-of-the-v040-fixes.md)
 - [Baseline](baseline.md)
 - [Realistic load](realistic-load.md)
 - [Benchmarks that resemble use, and delay without netem](comparative-benchmarks.md)
@@ -133,7 +131,6 @@ Each page records one design decision: the problem, the options with their numbe
 - [Hot paths after protocol version 2](hot-paths.md)
 - [The first release on one machine](first-release-performance.md)
 - [The first release on separate machines](first-release-distributed.md)
-- [Separate machines](separate-machines.md)
 - [Rejoin on separate machines](rejoin-measurements.md)
 - [The timing model on separate machines](timing-measurements.md)
 
@@ -150,7 +147,6 @@ Each page records one design decision: the problem, the options with their numbe
 - [An hour that stands for weeks](soak.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent check of the first release](first-release-promise-check.md)
-- [Two reports of the request record on e58380b](final-request-record.md)
 - [Reading the caveats](caveats.md)
 - [Intermittent test failures](intermittent-failures.md)
 - [Weakened and intermittent fault tests](weakened-tests.md)
