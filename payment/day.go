@@ -45,6 +45,9 @@ type Day struct {
 	Flows []Flow
 }
 
+// IsExpired reports whether day is a participant's view of a closed day whose balances the ledger has dropped.
+func (day *Day) IsExpired() bool { return day.IsClosed && len(day.Members) == 0 }
+
 // GetMemberNumber returns the member at index of Members.
 func (day *Day) GetMemberNumber(index int) int {
 	if day.MemberNumbers == nil {

@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/dayreport"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -79,6 +80,9 @@ func (s *Server) getDayReport(ctx context.Context, writer http.ResponseWriter, r
 	day, err := dayreport.QueryDay(ctx, s.Reader, date, result.Today)
 	if err != nil {
 		return err
+	}
+	if day.IsExpired() {
+		return newError(http.StatusNotFound, api.CodeNotFound, statement.NewExpiredDayError(date).Error())
 	}
 	attestation, err := s.Reader.CollectAttestations(ctx, entry)
 	if err != nil {

@@ -101,6 +101,9 @@ func (s *state) closeDay(lastSequence uint64, closeTime time.Time) {
 	if s.closedDays = append(s.closedDays, closed); len(s.closedDays) > FlowRetentionDays {
 		s.closedDays[len(s.closedDays)-1-FlowRetentionDays].flows = nil
 	}
+	if expired := s.findExpiredDay(); expired != nil {
+		expired.participants = closedParticipantDays{}
+	}
 	clear(s.day.flows)
 	carryBalances(s.day.members)
 }

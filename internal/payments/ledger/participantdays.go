@@ -11,6 +11,10 @@ import (
 // all participants together as payment.OtherMembers. In a participant's view that entry is every other member, without
 // balances. The totals therefore grow linearly with the participants, and none sees the position of another member.
 
+// ParticipantRetentionDays is the number of closed days with blocks for which the ledger keeps each participant's
+// balances and turnover. It covers a financial year and the time to close its books.
+const ParticipantRetentionDays = 400
+
 // externalTurnovers sums the payments of the open day that have a participant on either side.
 type externalTurnovers struct {
 	firstParticipant int
@@ -154,13 +158,24 @@ func (c *closedParticipantDays) getDay(index int) participantDay {
 	return day
 }
 
-// getOwnClosedDay returns closed as the participant member sees it.
+// findExpiredDay returns the latest closed day that is beyond ParticipantRetentionDays, or nil.
+func (s *state) findExpiredDay() *closedDay {
+	if len(s.closedDays) <= ParticipantRetentionDays {
+		return nil
+	}
+	return &s.closedDays[len(s.closedDays)-1-ParticipantRetentionDays]
+}
+
+// getOwnClosedDay returns closed as the participant member sees it. An expired day keeps its blocks, and has no members.
 func (s *state) getOwnClosedDay(member int, closed *closedDay) *closedDay {
+	lastSequence, closeTime := payment.PeekDayEnd(closed.summary)
+	if expired := s.findExpiredDay(); expired != nil && closed.date <= expired.date {
+		return new(newClosedDay(&payment.Day{}, nil, closed.date, closed.firstSequence, lastSequence, closeTime))
+	}
 	own := closed.participants.getDay(member - int(s.participants.FirstMember))
 	flows := appendFlow(nil, 0, 0, own.Internal)
 	flows = appendFlow(flows, 0, 1, own.Sent)
 	flows = appendFlow(flows, 1, 0, own.Received)
-	lastSequence, closeTime := payment.PeekDayEnd(closed.summary)
 	view := newClosedDay(newOwnView(member, own.balances), flows, closed.date, closed.firstSequence, lastSequence, closeTime)
 	return &view
 }

@@ -96,6 +96,33 @@ func TestEachParticipantSeesOnlyItsOwnDay(t *testing.T) {
 	require.DeepEqual(t, h.openSession(firstParticipantKey+4, 1).readOwnDay(firstDay).Members, []payment.MemberDay{{}, {}})
 }
 
+func TestClosedDaysOfParticipantsExpire(t *testing.T) {
+	h, voter, first, _ := newParticipantHarness(t)
+	voter.requireReason(encodeMemberPayment(0, 1024, 100), payment.ReasonNone)
+	closeDays := func(dayCount int) (retainedSize int) {
+		for range dayCount {
+			h.block.Time = h.block.Time.AddDate(0, 0, 1)
+			voter.execute(payment.AppendReadPayer(nil))
+		}
+		for _, day := range h.ledger.state.closedDays {
+			retainedSize += len(day.participants.encoded)
+		}
+		return retainedSize
+	}
+	fullSize := closeDays(ParticipantRetentionDays)
+	retained := first.readOwnDay(firstDay)
+	require.Equal(t, retained.GetMember(1024), payment.MemberDay{Closing: 100})
+	require.Equal(t, retained.IsExpired(), false)
+
+	closeDays(1)
+	expired := first.readOwnDay(firstDay)
+	require.Equal(t, expired.IsExpired(), true)
+	require.Equal(t, [...]uint64{expired.FirstSequence, expired.LastSequence}, [...]uint64{retained.FirstSequence, retained.LastSequence})
+	require.Equal(t, first.readOwnDay(firstDay+1).GetMember(1024), payment.MemberDay{Opening: 100, Closing: 100})
+	require.Equal(t, voter.readOwnDay(firstDay).GetMember(payment.OtherMembers), payment.MemberDay{Closing: 100})
+	require.Equal(t, closeDays(10) <= fullSize, true)
+}
+
 func TestNewKeysOfAParticipantEndItsPayingSession(t *testing.T) {
 	h, voter, first, _ := newParticipantHarness(t)
 	voter.requireReason(encodeMemberPayment(0, 1024, 100), payment.ReasonNone)

@@ -11,7 +11,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// ErrUnknownDay means that a date is in the future, or before the cluster had business days.
+// ErrUnknownDay means that a date is in the future, before the cluster had business days, or expired for a participant.
 var ErrUnknownDay = errors.New("the ledger has no such business day")
 
 // ParseDate reads YYYY-MM-DD, or "current" as payment.CurrentDay.
@@ -42,10 +42,17 @@ func newFutureDayError(date, today payment.Date) error {
 	return fmt.Errorf("%w: the date is %s, but the latest business day is %s", ErrUnknownDay, date, today)
 }
 
+// NewExpiredDayError returns the ErrUnknownDay for a date whose day reports payment.Day.IsExpired.
+func NewExpiredDayError(date payment.Date) error {
+	return fmt.Errorf("%w: the participant's balances of %s have expired; a member with a replica can export the payments of that day", ErrUnknownDay, date)
+}
+
 // ResolveDay returns the day with date, given the ledger's answer to payment.AppendQueryDay. A cluster that
 // has always had business days booked nothing before its first one.
 func ResolveDay(genesis *protocol.Committee, nearest *payment.Day, date payment.Date) (*payment.Day, error) {
 	switch {
+	case nearest.IsExpired():
+		return nil, NewExpiredDayError(date)
 	case date == nearest.Date || date == payment.CurrentDay && nearest.Date != 0:
 		return nearest, nil
 	case date > nearest.Date:
