@@ -39,6 +39,7 @@ type checker struct {
 func Check(record *Record) Result {
 	c := &checker{Record: record, promise: PromiseValidResponses}
 	c.result = Result{CaseCounts: map[string]int{}, Violations: map[string][]string{}, KnownIssueCounts: map[string]int{}}
+	c.unknownAccountReads = map[string][]*Exchange{}
 	for _, exchange := range record.Exchanges {
 		err := c.addExchange(exchange)
 		c.checkCase(err == nil, "%v: %v", err, exchange)

@@ -2,6 +2,7 @@ package clientrecord
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -77,6 +78,34 @@ func (s *script) completeStream(rows []Payment, responses ...any) {
 	for _, response := range responses {
 		exchange.ResponseBody += s.encodeJSON(response) + "\n"
 	}
+}
+
+// completeTextExchange is for bodies that are not JSON.
+func (s *script) completeTextExchange(method, url string, request rawBody, response string) {
+	exchange := s.sendRequest(method, url, nil)
+	s.deliverRequest(exchange, http.StatusOK, nil)
+	exchange.RequestBody = string(request)
+	exchange.ResponseBody = response
+}
+
+// completeMessage responds to request with one TxInfAndSts.
+func (s *script) completeMessage(request rawBody, status string) {
+	response := "<Document><FIToFIPmtStsRpt><TxInfAndSts><OrgnlTxId>a</OrgnlTxId>" + status + "</TxInfAndSts></FIToFIPmtStsRpt></Document>"
+	s.completeTextExchange(http.MethodPost, iso20022Path, request, response)
+}
+
+// readStatement responds with the first entryCount payments of the history.
+func (s *script) readStatement(entryCount int, lastEntry, closingBalance string) {
+	rows := "entry,,,,,,,,\nopening_balance,,,1.00,,,,,\n"
+	for _, entry := range s.History[:entryCount] {
+		rows += fmt.Sprintf("debit,,,,%s,,%s,%d,0\ncredit,,,,%[1]s,,%[2]s,%[3]d,0\n", entry.Amount, entry.ID, entry.Sequence)
+	}
+	s.completeTextExchange(http.MethodGet, "/v1/statements/"+formatDay(s.day), "", rows+lastEntry+",,,"+closingBalance+",,,,,\n")
+}
+
+func (s *script) openAccount() {
+	account := map[string]string{"account": "x"}
+	s.deliverRequest(s.sendRequest(http.MethodPost, "/v1/accounts?", account), http.StatusCreated, account)
 }
 
 func (s *script) refusePayment(row Payment, reason string) {
@@ -209,6 +238,46 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 		{"late duplicate of a concurrent holder during an upgrade", "", reorderDuplicate(false, time.Hour)},
 		{"late duplicate of a reported holder during an upgrade", PromiseBatchOrder, reorderDuplicate(true, time.Hour)},
 		{"late duplicate of a concurrent holder after an upgrade", PromiseBatchOrder, reorderDuplicate(false, 0)},
+		{"settled pacs.008", "", func(s *script) {
+			s.settlePayment(row)
+			s.completeMessage(formatTransfers([]Payment{row}), "<TxSts>ACSC</TxSts><ClrSysRef>2-0</ClrSysRef>")
+		}},
+		{"lost pacs.008", PromiseTrueOutcomes, func(s *script) {
+			s.completeMessage(formatTransfers([]Payment{row}), "<TxSts>ACSC</TxSts><ClrSysRef>2-0</ClrSysRef>")
+		}},
+		{"late copy after a pacs.028", PromiseFinalAbsence, func(s *script) {
+			held := s.sendPayment(row)
+			request := formatMessage("FIToFIPmtStsReq", []string{"<TxInf><OrgnlTxId>a</OrgnlTxId></TxInf>"})
+			s.completeMessage(request, "<TxSts>RJCT</TxSts><StsRsnInf><AddtlInf>not_found</AddtlInf></StsRsnInf>")
+			s.deliverRequest(held, http.StatusOK, s.settlePayment(row))
+		}},
+		{"receipt of no payment", PromiseTrueOutcomes, func(s *script) {
+			receipt := map[string]Entry{"payment": {row, Outcome{Position: Position{Sequence: 9}, Status: statusSettled}}}
+			s.deliverRequest(s.sendRequest(http.MethodGet, "/v1/payments/a/receipt", nil), http.StatusOK, receipt)
+		}},
+		{"page with a gap", PromiseTrueOutcomes, func(s *script) {
+			s.completePayment(row)
+			s.deliverRequest(s.sendRequest(http.MethodGet, streamPagePath, nil), http.StatusOK, map[string]any{"payments": s.History[1:]})
+		}},
+		{"complete statement", "", func(s *script) { s.readStatement(1, "closing_balance", "1.00") }},
+		{"statement with a wrong balance", PromiseTrueDays, func(s *script) { s.readStatement(1, "closing_balance", "0.99") }},
+		{"closed statement without a later payment", PromiseTrueDays, func(s *script) {
+			s.readStatement(1, "closing_balance", "1.00")
+			s.completePayment(row)
+		}},
+		{"open statement without a later payment", "", func(s *script) {
+			s.readStatement(1, "provisional_closing_balance", "1.00")
+			s.completePayment(row)
+		}},
+		{"open statement without a reported payment", PromiseTrueDays, func(s *script) { s.readStatement(0, "provisional_closing_balance", "1.00") }},
+		{"second opening", PromiseOpenedOnce, func(s *script) {
+			s.openAccount()
+			s.openAccount()
+		}},
+		{"lost account", PromiseOpenedOnce, func(s *script) {
+			s.openAccount()
+			s.reportAbsence("/v1/accounts/x")
+		}},
 		{"settlement outside the history", PromiseBalances, func(s *script) { s.ClosingBalances[row.Debtor]-- }},
 		{"internal error", PromiseValidResponses, func(s *script) { s.deliverRequest(s.sendPayment(row), http.StatusInternalServerError, nil) }},
 	}

@@ -47,6 +47,7 @@ type client struct {
 	// account is changed by no other client.
 	account      string
 	fencingToken string
+	streamCursor string
 	nameCount    int
 	// nextDuplicate is the next result of swapDuplicate, or the zero value before its first call.
 	nextDuplicate Payment

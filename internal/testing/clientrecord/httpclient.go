@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -46,9 +48,11 @@ type apiRequest struct {
 	method, path string
 	query        url.Values
 	header       http.Header
-	// values holds the lines of the body, which are encoded as JSON.
+	// values holds the lines of the body, which are encoded as JSON unless they are a rawBody.
 	values []any
 }
+
+type rawBody string
 
 func newRequest(method, path string, body any) *apiRequest {
 	request := &apiRequest{method: method, path: path, query: url.Values{}, header: http.Header{}}
@@ -64,10 +68,12 @@ type apiResponse struct {
 	header http.Header
 	// lines replaces body in the response to a payment stream.
 	lines []responseLine
-	body  struct {
+	// document replaces body in the response to an ISO 20022 message.
+	document isoDocument
+	body     struct {
 		Outcome
 		Outcomes       []Outcome
-		Code           string
+		Code, Cursor   string
 		StatusSequence uint64 `json:"status_sequence"`
 	}
 }
@@ -115,7 +121,9 @@ func (c *client) sendAttempt(ctx context.Context, request *apiRequest) *apiRespo
 func (c *client) fetchResponse(ctx context.Context, request *apiRequest) (*apiResponse, error) {
 	var body bytes.Buffer
 	for _, value := range request.values {
-		if err := json.NewEncoder(&body).Encode(value); err != nil {
+		if text, isRaw := value.(rawBody); isRaw {
+			body.WriteString(string(text))
+		} else if err := json.NewEncoder(&body).Encode(value); err != nil {
 			return nil, err
 		}
 	}
@@ -141,9 +149,15 @@ func (c *client) fetchResponse(ctx context.Context, request *apiRequest) (*apiRe
 		return nil, err
 	}
 	response := &apiResponse{status: httpResponse.StatusCode, header: httpResponse.Header}
-	if response.header.Get("Content-Type") == linesContentType {
+	mediaType, _, _ := strings.Cut(response.header.Get("Content-Type"), ";")
+	switch mediaType {
+	case linesContentType:
 		response.lines, err = decodeLines[responseLine](string(content))
 		return response, err
+	case xmlContentType:
+		return response, xml.Unmarshal(content, &response.document)
+	case "text/csv":
+		return response, nil
 	}
 	return response, json.Unmarshal(content, &response.body)
 }

@@ -49,7 +49,7 @@ type PrivateDetails struct {
 
 // instantEvent is a line of a stream.
 type instantEvent struct {
-	Type, Cursor string
+	Type, Cursor, Document string
 	InstantOutcome
 	PrivateDetails
 }
@@ -83,6 +83,8 @@ type BankRecord struct {
 	// PayerOutcomes holds the responses to its submissions, cancellations and lookups, and PayeeOutcomes those to Decisions.
 	PayerOutcomes, PayeeOutcomes []InstantOutcome
 	Decisions                    []InstantDecision
+	// MessageOutcomes holds the responses to the decisions that it sent as pacs.002.
+	MessageOutcomes []Entry
 	// Reserved holds the events of its streams of reserved payments.
 	Reserved []InstantOutcome
 	// Followed holds the events of the stream that it followed by cursor, and Incoming those with incoming=true after the run.
@@ -289,7 +291,7 @@ func (b *bank) makePayments(ctx context.Context, payerIndex int, random *rand.Ra
 }
 
 // readStream calls visit with each event of a stream. It returns nil after an end event.
-func (b *bank) readStream(ctx context.Context, parameters string, visit func(isPayment bool, cursor string, event InstantOutcome)) error {
+func (b *bank) readStream(ctx context.Context, parameters string, visit func(isPayment bool, event *instantEvent)) error {
 	body, err := b.openResponse(ctx, http.MethodGet, "/v1/stream?"+parameters, nil)
 	if err != nil {
 		return err
@@ -304,7 +306,7 @@ func (b *bank) readStream(ctx context.Context, parameters string, visit func(isP
 		if event.Type == "payment" {
 			b.updateRecord(func() { b.record.Details[event.ID] = append(b.record.Details[event.ID], event.PrivateDetails) })
 		}
-		visit(event.Type == "payment", event.Cursor, event.InstantOutcome)
+		visit(event.Type == "payment", &event)
 		if event.Type == "end" {
 			return nil
 		}
@@ -317,10 +319,10 @@ func (b *bank) followHistory(ctx context.Context, cursor *string, isFollowing bo
 	if *cursor != "" {
 		parameters += "&cursor=" + *cursor
 	}
-	return b.readStream(ctx, parameters, func(isPayment bool, next string, event InstantOutcome) {
-		*cursor = next
+	return b.readStream(ctx, parameters, func(isPayment bool, event *instantEvent) {
+		*cursor = event.Cursor
 		if isPayment {
-			b.updateRecord(func() { b.record.Followed = append(b.record.Followed, event) })
+			b.updateRecord(func() { b.record.Followed = append(b.record.Followed, event.InstantOutcome) })
 		}
 	})
 }
@@ -331,17 +333,17 @@ func (b *bank) decidePayments(ctx context.Context) {
 	var deciders sync.WaitGroup
 	defer deciders.Wait()
 	for ; ctx.Err() == nil; sleepFor(ctx, retryDelay) {
-		_ = b.readStream(ctx, "reserved=true&follow=true", func(isPayment bool, _ string, event InstantOutcome) {
+		_ = b.readStream(ctx, "reserved=true&follow=true&format=pacs.008", func(isPayment bool, event *instantEvent) {
 			if isPayment {
-				b.updateRecord(func() { b.record.Reserved = append(b.record.Reserved, event) })
-				deciders.Go(func() { b.decidePayment(ctx, event.Position) })
+				b.updateRecord(func() { b.record.Reserved = append(b.record.Reserved, event.InstantOutcome) })
+				deciders.Go(func() { b.decidePayment(ctx, event.Position, event.Document) })
 			}
 		})
 	}
 }
 
-// decidePayment accepts, rejects, does both, does either late, or does nothing.
-func (b *bank) decidePayment(ctx context.Context, reservation Position) {
+// decidePayment accepts, rejects, does both, does either late, or does nothing. For a third of the blocks, a pacs.002 precedes the JSON request.
+func (b *bank) decidePayment(ctx context.Context, reservation Position, document string) {
 	var decisions []InstantDecision
 	var delay time.Duration
 	b.updateRecord(func() {
@@ -356,6 +358,9 @@ func (b *bank) decidePayment(ctx context.Context, reservation Position) {
 		return
 	}
 	sleepFor(ctx, delay)
+	if reservation.Sequence%3 == 0 {
+		_ = b.sendDecisionMessage(ctx, document, decisions[0]) // The JSON request repeats the decision.
+	}
 	var response struct{ Outcomes []InstantOutcome }
 	if retryUntilSuccess(ctx, func() error {
 		return b.sendJSON(ctx, http.MethodPost, "/v1/decisions", map[string]any{"decisions": decisions}, &response)
@@ -394,9 +399,9 @@ func (b *bank) readClosingState(ctx context.Context) (err error) {
 	}
 	b.record.ClosingBalance, err = parseAmount(account.Balance)
 	b.record.Incoming = nil
-	return errors.Join(err, b.readStream(ctx, "incoming=true", func(isPayment bool, _ string, event InstantOutcome) {
+	return errors.Join(err, b.readStream(ctx, "incoming=true", func(isPayment bool, event *instantEvent) {
 		if isPayment {
-			b.record.Incoming = append(b.record.Incoming, event)
+			b.record.Incoming = append(b.record.Incoming, event.InstantOutcome)
 		}
 	}))
 }

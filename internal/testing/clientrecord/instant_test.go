@@ -45,8 +45,9 @@ func requireInstantCases(t *testing.T, record *InstantRecord) {
 			}
 		}
 	}
+	counts["pacs.002"] = len(record.Banks[0].MessageOutcomes) + len(record.Banks[1].MessageOutcomes)
 	t.Logf("%d payments; reservations by outcome: %v", len(record.Banks[0].Followed), counts)
-	for _, name := range []string{"settled ", "rejected rejected_by_payee", "rejected expired", "across a close"} {
+	for _, name := range []string{"settled ", "rejected rejected_by_payee", "rejected expired", "across a close", "pacs.002"} {
 		if counts[name] == 0 {
 			t.Fatalf("the run has no case of %q", name)
 		}

@@ -63,6 +63,11 @@ func (c *instantChecker) checkReports(own *BankRecord) {
 			c.requireThat(PromiseSameFinalOutcome, report == c.finalsByID[report.ID], "a bank got %+v, expected %+v", report, c.finalsByID[report.ID])
 		}
 	}
+	for _, report := range own.MessageOutcomes {
+		final := c.finalsByID[report.ID]
+		isSame := report.Position == final.Position && report.Status == final.Status && report.Reason == final.Reason
+		c.requireThat(PromiseSameFinalOutcome, isSame && report.hasPosition(), "a pacs.002 has %+v, expected %+v", report, final)
+	}
 	for _, reserved := range own.Reserved {
 		final := c.finalsByID[reserved.ID]
 		c.requireThat(PromiseNoReservation, final.Reservation == reserved.Position, "the reservation %+v has the final outcome %+v", reserved, final)

@@ -19,8 +19,9 @@ const (
 	reasonExpiredDate = "expired_date"
 	reasonFutureDate  = "future_date"
 
-	purposeFunding = "funding"
-	purposeReturn  = "return"
+	purposeFunding   = "funding"
+	purposeDefunding = "defunding"
+	purposeReturn    = "return"
 
 	codeNotFound     = "not_found"
 	codeUnknownRoute = "unknown_route"
@@ -35,6 +36,11 @@ type observations struct {
 	statusReads   []*statusAccess
 	// orderedStreams holds the attempts of each payment stream that promises an order.
 	orderedStreams [][]*attempt
+	streamPages    []*streamPage
+	dayReads       []*dayRead
+	openings       []*opening
+	// unknownAccountReads holds the reads that got 404, by account.
+	unknownAccountReads map[string][]*Exchange
 }
 
 // attempt is one payment in a request, with what the response says about it.
@@ -70,6 +76,16 @@ type responseBody struct {
 	Entry
 	Code     string
 	Outcomes []Entry
+	Payments []Entry
+	Cursor   string
+	Account  string
+	Receipt  Entry `json:"payment"`
+	Day      struct {
+		Members []struct {
+			OpeningBalance string `json:"opening_balance"`
+			ClosingBalance string `json:"closing_balance"`
+		}
+	}
 }
 
 // routes maps a method and a path, in the syntax of path.Match, to the decoder of such exchanges.
@@ -83,6 +99,11 @@ var routes = map[string]func(*observations, *Exchange, *url.URL, *responseBody) 
 	"GET /v1/payments/*":               (*observations).addLookup,
 	"PUT /v1/accounts/*/status":        (*observations).addStatusChange,
 	"GET /v1/accounts/*":               (*observations).addStatusRead,
+	"GET /v1/payments/*/receipt":       (*observations).addReceipt,
+	"GET " + streamPagePath:            (*observations).addStreamPage,
+	"GET /v1/days/*":                   (*observations).addDayReport,
+	"POST /v1/accounts":                (*observations).addOpening,
+	"POST " + accountBatchesPath:       (*observations).addAccountBatch,
 	"GET /v1/business-day":             ignoreExchange,
 }
 
@@ -91,8 +112,16 @@ func (o *observations) addExchange(exchange *Exchange) error {
 	if err != nil {
 		return err
 	}
-	if target.Path == paymentStreamPath {
+	isStatement := strings.HasPrefix(target.Path, "/v1/statements/")
+	switch {
+	case target.Path == paymentStreamPath:
 		return o.addPaymentStream(exchange)
+	case target.Path == iso20022Path:
+		return o.addMessage(exchange)
+	case isStatement && exchange.Status == http.StatusOK:
+		return o.addStatement(exchange, target)
+	case isStatement:
+		return nil
 	}
 	var response responseBody
 	if exchange.Status != 0 {
@@ -182,8 +211,12 @@ func (o *observations) addStatusChange(exchange *Exchange, target *url.URL, _ *r
 }
 
 func (o *observations) addStatusRead(exchange *Exchange, target *url.URL, response *responseBody) error {
-	if exchange.Status == http.StatusOK {
-		o.statusReads = append(o.statusReads, &statusAccess{Exchange: exchange, account: path.Base(target.Path), status: response.Status})
+	account := path.Base(target.Path)
+	switch exchange.Status {
+	case http.StatusOK:
+		o.statusReads = append(o.statusReads, &statusAccess{Exchange: exchange, account: account, status: response.Status})
+	case http.StatusNotFound:
+		o.unknownAccountReads[account] = append(o.unknownAccountReads[account], exchange)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ const (
 	PromiseBatchOrder        = "batch-order"
 	PromiseStatusOrder       = "status-order"
 	PromiseBalances          = "balances"
+	PromiseTrueDays          = "true-days"
+	PromiseOpenedOnce        = "opened-once"
 )
 
 var promises = []struct {
@@ -32,6 +34,7 @@ var promises = []struct {
 	{PromiseExecutedOnce, (*checker).checkExecutedOnce},
 	{PromiseRequested, (*checker).checkRequested},
 	{PromiseTrueOutcomes, (*checker).checkOutcomes},
+	{PromiseTrueOutcomes, (*checker).checkStreamPages},
 	{PromiseOneFirstOutcome, (*checker).checkFirstOutcomes},
 	{PromiseTrueRefusals, (*checker).checkRefusalReasons},
 	{PromiseTrueAbsence, (*checker).checkAbsences},
@@ -42,6 +45,8 @@ var promises = []struct {
 	{PromiseBatchOrder, (*checker).checkStreamOrder},
 	{PromiseStatusOrder, (*checker).checkStatusOrder},
 	{PromiseBalances, (*checker).checkBalances},
+	{PromiseTrueDays, (*checker).checkDayReads},
+	{PromiseOpenedOnce, (*checker).checkOpenings},
 }
 
 // validStatuses are those that a valid request with a valid token may get.
@@ -53,12 +58,17 @@ var validStatuses = []int{
 func (c *checker) checkStatusCodes() {
 	for _, exchange := range c.Exchanges {
 		isNewRequest := strings.Contains(exchange.URL, "fence=") || strings.Contains(exchange.URL, "/cancellation") ||
-			strings.HasPrefix(exchange.URL, paymentStreamPath)
+			strings.HasPrefix(exchange.URL, paymentStreamPath) || strings.HasPrefix(exchange.URL, accountBatchesPath)
 		if isNewRequest && exchange.DeliveryTime < c.UpgradeTime {
 			continue
 		}
 		isValid := slices.Contains(validStatuses, exchange.Status)
 		switch exchange.Status {
+		case http.StatusCreated:
+			isValid = strings.HasPrefix(exchange.URL, "/v1/accounts?")
+		case http.StatusBadRequest:
+			// A future date refuses a whole ISO 20022 message.
+			isValid = strings.HasPrefix(exchange.URL, iso20022Path) && strings.Contains(exchange.ResponseBody, "is after the business day")
 		case http.StatusNotFound:
 			isValid = exchange.Method == http.MethodGet
 		case http.StatusTemporaryRedirect:
@@ -375,7 +385,9 @@ func (c *checker) checkBalances() {
 		if entry.Purpose != purposeFunding {
 			expected[entry.Debtor] -= amount
 		}
-		expected[entry.Creditor] += amount
+		if entry.Purpose != purposeDefunding {
+			expected[entry.Creditor] += amount
+		}
 	}
 	c.checkCase(maps.Equal(c.ClosingBalances, expected), "the balances are %v, expected %v", c.ClosingBalances, expected)
 }

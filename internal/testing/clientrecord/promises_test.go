@@ -25,6 +25,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			}
 			groupedClients := []ClientKind{StreamClient, StreamClient, RedirectClient.WithKeepAlive(), FenceClient.WithKeepAlive()}
 			options.Clients = append(options.Clients, slices.Repeat(groupedClients, (*clientsFlag+3)/4)...)
+			options.Clients = append(options.Clients, slices.Repeat([]ClientKind{BackOfficeClient}, (*clientsFlag+5)/6)...)
+			if builds == (Builds{}) {
+				options.Clients = append(options.Clients, slices.Repeat([]ClientKind{ISO20022Client}, (*clientsFlag+2)/3)...)
+			}
 			runSeeds(t, options, func(t *testing.T, record *Record) {
 				result := checkPromises(t, record)
 				if !builds.Upgrades {

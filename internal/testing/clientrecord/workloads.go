@@ -21,7 +21,7 @@ var httpWorkloads = []workload{
 func (c *client) sendPayment(ctx context.Context, row Payment, maxAttemptCount int) *apiResponse {
 	c.beginOperation()
 	path := "/v1/payments"
-	if row.Purpose == purposeFunding {
+	if row.Purpose == purposeFunding || row.Purpose == purposeDefunding {
 		path = "/v1/liquidity"
 	}
 	return c.sendRequest(ctx, newRequest(http.MethodPost, path, row), maxAttemptCount)
