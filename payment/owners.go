@@ -3,6 +3,7 @@ package payment
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"strings"
 )
 
@@ -10,7 +11,7 @@ const (
 	// MaxOwnerQueryAccounts bounds the accounts of AppendQueryOwners, so that it fits a query of 8 KiB.
 	MaxOwnerQueryAccounts = 200
 	// MaxListedBankCodes bounds BankCodeListing.Codes, so that the listing fits a response of 1 MiB.
-	MaxListedBankCodes = 50_000
+	MaxListedBankCodes = 40_000
 )
 
 // AppendQueryOwners appends a query for the owners of valid, normalized account IDs. See DecodeOwners. As an ordered
@@ -48,13 +49,22 @@ func DecodeOwners(data []byte) ([]int32, error) { return decodeFixedList[int32](
 // PaddedBankCode is a bank code and zeros.
 type PaddedBankCode [14]byte
 
-// BankCodeOwner says that every valid IBAN under Code that exists or can be opened belongs to Member.
+// BankCodeOwner describes the valid IBANs under Code.
 type BankCodeOwner struct {
-	Code   PaddedBankCode
-	Member uint16
-	// IsMapped means that those IBANs settle on a settlement account of Member.
+	Code PaddedBankCode
+	// HasOwner means that every such IBAN that exists or can be opened belongs to Member.
+	HasOwner bool
+	Member   uint16
+	// IsMapped means that those IBANs settle on a settlement account of Member. It never ends.
 	IsMapped bool
+	// HasSeveralAccounts means that Code can never be mapped.
+	HasSeveralAccounts bool
+	// FirstAccountHash is HashAccountID of the first account under Code, or 0 if there is none.
+	FirstAccountHash uint32
 }
+
+// HashAccountID returns a nonzero hash of a normalized ID. With it a gateway recognizes an account without naming it to a replica.
+func HashAccountID(id string) uint32 { return max(crc32.ChecksumIEEE([]byte(id)), 1) }
 
 // FormerMember is a member that has left the cluster. Owner owns its accounts: itself, until a vote reassigns them.
 type FormerMember struct{ Member, Owner uint16 }

@@ -65,6 +65,8 @@ type scriptedCluster struct {
 	// hasFalseHistory makes replica 0 alter the blocks of a member, and hasStaleQueries makes every
 	// replica answer application queries as at genesis.
 	hasFalseHistory, hasStaleQueries atomic.Bool
+	// refusesBankCodePolls keeps the periodic poll of a gateway from showing a change of the bank codes.
+	refusesBankCodePolls atomic.Bool
 	// hasStaleOwnReplica is hasStaleQueries for replica 0 alone.
 	hasStaleOwnReplica    atomic.Bool
 	queryCount, pollCount atomic.Int64
@@ -141,7 +143,7 @@ func startScriptedClusterOfVersion(t *testing.T, version protocol.Version, payIn
 			Identity: identity, Source: c.newSource(id), QueryApplication: c.newSource(id).queryApplication,
 			GetLastExecuted: func() (protocol.Sequence, bool) { return c.chain.GetLastSequence(), true },
 		})
-		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: handler.HandleQuery})
+		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: c.filterPolls(handler)})
 		require.NoError(t, err)
 		listener, err := net.Listen("tcp", directory.Self.ClientAddress)
 		require.NoError(t, err)

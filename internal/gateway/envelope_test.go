@@ -109,7 +109,7 @@ func TestBatchKeepsItsOrderWhenARowIsSealedAgain(t *testing.T) {
 	cluster.setScript(nil)
 	cluster.releaseWithheld()
 	for _, outcome := range <-result {
-		require.Equal(t, outcome.Status, payment.StatusSettled)
+		require.Equal(t, classifyOutcome(&outcome), payment.StatusSettled)
 	}
 	var received []string
 	for _, ordered := range payee.listPayments() {

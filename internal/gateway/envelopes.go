@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/payments/envelope"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -30,7 +31,7 @@ func (g *Gateway) createSealer(hasRealisticAccounts bool) {
 	})
 	cluster := g.directory.Cluster
 	config := sealing.Config{
-		Member: g.member, Keyring: g.keyring, InvalidateKeys: participants.InvalidateKeys, Ledger: g.reader,
+		Member: g.member, Keyring: g.keyring, InvalidateKeys: participants.InvalidateKeys, Ledger: g.reader, OrderVersionRead: g.orderVersionRead,
 		Generator: payment.AccountGenerator{MemberCount: cluster.CountGenesisMembers(), IsRealistic: hasRealisticAccounts},
 	}
 	if !cluster.Genesis.HasFile() {
@@ -40,4 +41,14 @@ func (g *Gateway) createSealer(hasRealisticAccounts bool) {
 		config.IdleTimeout = participantIdleTimeout
 	}
 	g.sealer = sealing.New(config)
+}
+
+// orderVersionRead returns the version 0 before protocol version 4, which lacks the instruction.
+func (g *Gateway) orderVersionRead(ctx context.Context) (protocol.Version, protocol.Sequence, error) {
+	reply, err := g.client.Submit(ctx, payment.AppendReadVersion(nil))
+	if err != nil {
+		return 0, 0, err
+	}
+	result, err := payment.DecodeResult(reply.Results[0])
+	return protocol.Version(result.Generation), protocol.Sequence(reply.Sequence), err
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 func TestEveryMemberGetsTheFirstOutcomeOfAFunding(t *testing.T) {
@@ -63,4 +65,21 @@ func TestResentFundingGetsTheFirstOutcomeDespiteAnOwnPaymentWithItsID(t *testing
 		require.Equal(t, refused.Reason, "duplicate_id")
 	}
 	cluster.requireTotalPaid(700)
+}
+
+// The ledger refuses a non-ASCII ID in the layout that the gateway chose before the activation.
+func TestFundingThatWasSignedBeforeTheActivationSettlesOnce(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version4)
+	cluster.nameAgent("0")
+	agent, funding := cluster.startPayer(), api.Payment{Purpose: "funding", ID: "Überweisung", Creditor: getAccountID(1), Amount: "5"}
+	cluster.withholdPayment(funding.ID)
+	waitForOutcome := agent.startPayment(api.NewPaymentRequest, funding)
+	cluster.waitForRequests(1)
+	cluster.setScript(nil)
+	cluster.chain.ActivateVersion(protocol.Version5)
+	cluster.releaseWithheld()
+	outcome := waitForOutcome()
+	require.Equal(t, classifyOutcome(&outcome), payment.StatusSettled)
+	require.Equal(t, callEndpoint[api.Outcome](agent, http.MethodPost, api.LiquidityPath, funding, http.StatusOK).Repeated, true)
+	cluster.requireTotalPaid(500)
 }

@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/query/queryserver"
 	"mirova.example/viewsync/internal/query/querytest"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -86,4 +87,17 @@ func (c *scriptedCluster) startChain(origin protocol.Identity, payInVersion1 fun
 		c.chain.ActivateVersion(protocol.Version4)
 	}
 	c.chain.SetTime(time.Now())
+}
+
+// filterPolls returns handler.HandleQuery, which obeys refusesBankCodePolls.
+func (c *scriptedCluster) filterPolls(handler *queryserver.Handler) func(context.Context, protocol.KeyID, []byte) ([]byte, error) {
+	return func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
+		var request query.Request
+		if c.refusesBankCodePolls.Load() && protocol.Decode(payload, &request) == nil && request.Kind == query.KindApplication {
+			if _, isPoll := payment.DecodeQueryBankCodes(request.Payload); isPoll {
+				return nil, querytest.ErrMissing
+			}
+		}
+		return handler.HandleQuery(ctx, key, payload)
+	}
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
@@ -111,6 +112,10 @@ func (c *completer) applyReply(request *sentRequest) error {
 			Instruction: request.instructions[offset], Result: reply.Results[offset],
 		}
 		if err := c.applyResult(current); err != nil {
+			if errors.Is(err, ErrMisaddressed) {
+				// These outcomes are true. Their reservations stay, since the outbox gets no part of the request.
+				c.queue.finishOperations(request.operations[:offset])
+			}
 			return err
 		}
 	}

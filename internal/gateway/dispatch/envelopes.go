@@ -16,17 +16,14 @@ var ErrMisaddressed = errors.New("a creditor has another owner than the gateway 
 
 // Sealer turns the transfers of rows into those that are signed. It is safe for concurrent use.
 type Sealer interface {
-	// SealTransfers replaces each element of transfers. It may wait for replicas.
+	// SealTransfers replaces each element of transfers, from payment.CompactVersion on. It may wait for replicas.
 	SealTransfers(ctx context.Context, transfers [][]byte) error
 	// InvalidateOwners follows a result of payment.ReasonWrongEnvelopeKey in the block at sequence.
 	InvalidateOwners(sequence protocol.Sequence)
 }
 
-// sealOperations sets sealed of each transfer that may execute, from payment.CompactVersion on.
+// sealOperations sets sealed of each transfer that may execute.
 func (t *Term) sealOperations(operations []*operation) error {
-	if t.config.GetVersion() < payment.CompactVersion {
-		return nil
-	}
 	transfers := make([][]byte, 0, len(operations))
 	for _, current := range operations {
 		if current.needsSealing() {

@@ -63,6 +63,8 @@ type Attempt struct {
 	// OnAccepted, unless it is nil, runs on the submitting goroutine once the rows are queued and cannot be withdrawn. They
 	// execute after all rows that were accepted before the submission.
 	OnAccepted func()
+	// FirstReports, unless it is nil, gets the payments that have executed although the submission fails.
+	FirstReports *FirstReports
 
 	// isReserved means that ReserveBatch has checked Token.
 	isReserved bool

@@ -42,6 +42,12 @@ func (t *Term) SubmitLiquidity(ctx context.Context, index *UncleanLiquidityIndex
 	return outcomes, err
 }
 
+// hasOutdatedLayout reports whether rows is a funding or defunding that was signed before protocol version 5 and has executed
+// under it. The ledger refuses such a one unless its ID is ASCII, and a second submission has the new layout.
+func hasOutdatedLayout(rows []Row, outcomes []Outcome) bool {
+	return len(rows) == 1 && rows[0].isLiquidity && outcomes[0].isLedgerRefusal && outcomes[0].Reason == payment.ReasonMalformed
+}
+
 // findOutcomesOfOtherAgents replaces the duplicate_id of each funding or defunding that another member has executed
 // as the settlement agent. The outbox refuses such a resend if an own payment has its ID, and only the ledger knows both.
 func (t *Term) findOutcomesOfOtherAgents(ctx context.Context, rows []Row, outcomes []Outcome) error {

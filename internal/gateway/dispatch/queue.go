@@ -42,6 +42,7 @@ func newGroup(attempt *Attempt) *group {
 	// The group may outlast the request.
 	created.attempt.CheckCaller = nil
 	created.attempt.OnAccepted = nil
+	created.attempt.FirstReports = nil
 	return created
 }
 

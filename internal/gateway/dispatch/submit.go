@@ -15,6 +15,9 @@ func (t *Term) Submit(ctx context.Context, rows []Row, attempt *Attempt) ([]Outc
 		NumberRows(rows)
 	}
 	outcomes, err := t.SubmitSegment(ctx, rows, attempt)
+	if err == nil && !attempt.IsCancellation && hasOutdatedLayout(rows, outcomes) {
+		outcomes, err = t.SubmitSegment(ctx, rows, attempt)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +142,7 @@ func (t *Term) executeRows(ctx context.Context, rows []Row, attempt *Attempt) ([
 	}
 	if err := t.waitForGroup(ctx, added, operations, attempt.OnAccepted); err != nil {
 		t.queue.abandonGroup(added)
+		attempt.FirstReports.addFinished(t.queue, operations, added)
 		return nil, err
 	}
 	outcomes := make([]Outcome, len(operations))

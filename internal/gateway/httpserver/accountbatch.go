@@ -72,6 +72,7 @@ func decodeAccountBatch(body []byte) (accountIDs []string, _ error) {
 }
 
 // executeForAccounts orders one instruction for each of accountIDs, and returns their results. It orders none if an ID is invalid.
+// An IBAN behind a settlement account is not ordered, and gets payment.ReasonBankCodeInUse.
 func (s *Server) executeForAccounts(
 	ctx context.Context, x *exchange, accountIDs []string, appendInstruction func(buffer []byte, accountID string) ([]byte, error),
 ) (results []payment.Result, err error) {
@@ -88,6 +89,15 @@ func (s *Server) executeForAccounts(
 	if err != nil {
 		return nil, err
 	}
+	isCustomer, err := s.Sealer.FindCustomers(ctx, accountIDs...)
+	if err != nil {
+		return nil, err
+	}
+	for index := range instructions {
+		if isCustomer[index] {
+			instructions[index] = payment.AppendReadVersion(nil) // It keeps the indexes of the outcomes.
+		}
+	}
 	// An opening needs no fence: a repeated one changes nothing.
 	outcomes, err := term.Submit(ctx, dispatch.NewRows(instructions...), &dispatch.Attempt{CheckCaller: x.attempt.CheckCaller})
 	if err != nil {
@@ -97,6 +107,9 @@ func (s *Server) executeForAccounts(
 	for index := range outcomes {
 		if results[index], err = payment.DecodeResult(outcomes[index].Record.Result); err != nil {
 			return nil, dispatch.MarkUnknown(err)
+		}
+		if isCustomer[index] {
+			results[index] = payment.Result{Reason: payment.ReasonBankCodeInUse}
 		}
 	}
 	return results, nil

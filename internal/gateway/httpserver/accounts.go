@@ -25,6 +25,10 @@ var openFailures = map[payment.Reason]string{
 	payment.ReasonBankCodeInUse:    "the bank code of the IBAN has a settlement account, so the IBAN needs no opening",
 }
 
+func newOpeningError(reason payment.Reason) error {
+	return newError(http.StatusConflict, reason.String(), openFailures[reason])
+}
+
 // openAccount also reads the balance, which tells a retry from a conflict with another member.
 func (s *Server) openAccount(ctx context.Context, x *exchange) error {
 	var body api.AccountRequest
@@ -40,6 +44,9 @@ func (s *Server) openAccount(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := s.refuseCustomer(ctx, body.Account, newOpeningError(payment.ReasonBankCodeInUse)); err != nil {
+		return err
+	}
 	outcomes, err := term.Submit(ctx, dispatch.NewRows(open, read), &x.attempt)
 	if err != nil {
 		return err
@@ -53,7 +60,7 @@ func (s *Server) openAccount(ctx context.Context, x *exchange) error {
 	if opened.Reason != payment.ReasonNone {
 		status = http.StatusOK
 		if reason := explainRefusedOpening(opened.Reason, &balance); reason != payment.ReasonNone {
-			return newError(http.StatusConflict, reason.String(), openFailures[reason])
+			return newOpeningError(reason)
 		}
 	}
 	writeBody(x.writer, status, s.describeAccount(x, body.Account, balance, outcomes[1].Record))
@@ -156,7 +163,7 @@ func (s *Server) decodeAccount(x *exchange, accountID string, record *outgoingin
 	case result.Reason == payment.ReasonAmbiguousAccount && x.hasScope(access.ScopeReadAll):
 		return nil, newError(http.StatusConflict, result.Reason.String(), "several accounts are spellings of this IBAN; name yours exactly as it was opened")
 	case result.Reason != payment.ReasonNone:
-		return nil, newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
+		return nil, errUnknownAccount
 	}
 	return s.describeAccount(x, accountID, result, record), nil
 }
@@ -168,6 +175,9 @@ func (s *Server) readBalance(ctx context.Context, x *exchange, accountID string)
 	}
 	term, err := s.waitForTerm(ctx, x)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.refuseCustomer(ctx, accountID, errUnknownAccount); err != nil {
 		return nil, err
 	}
 	outcomes, err := term.Read(ctx, &x.attempt, read)

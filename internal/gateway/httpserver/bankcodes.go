@@ -18,6 +18,8 @@ var mappingFailures = map[payment.Reason]string{
 	payment.ReasonAmbiguousAccount: "settlement_account matches several accounts; give the exact ID",
 }
 
+var errUnknownSettlementAccount = newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "settlement_account is not an account of this member")
+
 func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	encoded, err := receiveBody(writer, request, maxBodySize)
 	if err != nil {
@@ -32,6 +34,9 @@ func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseW
 	if err != nil {
 		return newInvalidError(err)
 	}
+	if err := s.refuseCustomer(ctx, body.SettlementAccount, errUnknownSettlementAccount); err != nil {
+		return err
+	}
 	result, position, err := s.Acceptance.OrderInstruction(ctx, instruction)
 	if err != nil {
 		return convertChangeError(err)
@@ -40,10 +45,10 @@ func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseW
 		return newError(http.StatusConflict, result.Reason.String(), message)
 	}
 	if result.Reason != payment.ReasonNone {
-		return newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "settlement_account is not an account of this member")
+		return errUnknownSettlementAccount
 	}
 	s.Sealer.InvalidateOwners(position.Sequence)
-	// A gateway that does not know the mapping yet would put a customer's IBAN into the history.
+	// If a vote has moved the code, a gateway that has not polled yet encrypts for the previous owner.
 	_ = wait.Sleep(ctx, sealing.PropagationTime) // The mapping is in force also if the request's timeout is shorter.
 	writeBody(writer, http.StatusOK, &api.BankCode{Code: code, SettlementAccount: payment.NormalizeAccountID(body.SettlementAccount), Position: position})
 	return nil

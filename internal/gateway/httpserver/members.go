@@ -46,8 +46,9 @@ func (s *Server) queryBankCodes(ctx context.Context) (map[protocol.MemberID][]pa
 	}
 	codes := map[protocol.MemberID][]payment.BankCodeOwner{}
 	for _, listed := range listing.Codes {
-		member := protocol.MemberID(listed.Member)
-		codes[member] = append(codes[member], listed)
+		if member := protocol.MemberID(listed.Member); listed.HasOwner {
+			codes[member] = append(codes[member], listed)
+		}
 	}
 	return codes, nil
 }

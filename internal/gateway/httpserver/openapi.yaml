@@ -1203,7 +1203,7 @@ components:
         name: {type: string}
         active: {type: boolean, description: It is false once the member has left the cluster.}
         bank_codes:
-          description: The codes under which every IBAN is this member's. At most 50,000 are listed over all members.
+          description: The codes under which every IBAN is this member's. At most 40,000 are listed over all members.
           type: array
           items: {type: string, example: DE37040044}
         mapped_bank_codes:

@@ -28,6 +28,8 @@ type exchange struct {
 	// releaseBody ends the charge of a batch's body to server.batchBytes.
 	releaseBody func()
 	attempt     dispatch.Attempt
+	// firstReports outlasts the runs of routeToPayer.
+	firstReports dispatch.FirstReports
 	// Exactly one of caller and standby is set.
 	caller  *access.Caller
 	standby *election.StandbyRequest

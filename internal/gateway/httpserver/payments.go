@@ -112,8 +112,14 @@ func (s *Server) cancelPayment(ctx context.Context, x *exchange) error {
 }
 
 func (s *Server) executeSingle(ctx context.Context, x *exchange, submitted *transfers, isLiquidity bool) error {
+	transfer := &submitted.payments[0]
 	if err := submitted.parseRows(s.Currency, isLiquidity); err != nil {
 		return err
+	}
+	if isLiquidity {
+		if err := s.checkLiquidityAccount(ctx, transfer); err != nil {
+			return err
+		}
 	}
 	outcomes, err := s.executeTransfers(ctx, x, submitted)
 	if err != nil {
@@ -187,6 +193,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 	if err := s.checkNewIDs(ctx, x, submitted); err != nil {
 		return nil, err
 	}
+	x.attempt.FirstReports = &x.firstReports
 	results, err := s.dispatchTransfers(ctx, x, submitted)
 	if err == nil && hasReservation(results) {
 		// A payee decides how long this takes, and must not delay other batches.
@@ -198,6 +205,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 	if err != nil {
 		return nil, err
 	}
+	x.firstReports.RestoreStates(submitted.ids, results)
 	outcomes := make([]api.Outcome, len(results))
 	for index := range results {
 		outcomes[index] = newOutcome(submitted.ids[index], &results[index])

@@ -52,20 +52,25 @@ func (s *Sealer) getOwners(ctx context.Context) (*ownerTable, error) {
 }
 
 func (s *Sealer) loadOwners(ctx context.Context, slot *ownerSlot) (*ownerTable, error) {
+	table := slot.table.Load()
+	query := payment.AppendQueryBankCodes(nil, 0)
+	if table != nil {
+		query = payment.AppendQueryBankCodes(nil, table.revision)
+	}
+	response, err := s.config.Ledger.QueryAgreedAnswer(ctx, query)
+	// A faulty replica may have caused the load, and must not cost the cached accounts.
+	if table != nil && bytes.Equal(response, query) {
+		return table, nil
+	}
 	var listing *payment.BankCodeListing
-	response, err := s.config.Ledger.QueryAgreedAnswer(ctx, payment.AppendQueryBankCodes(nil, 0))
 	if err == nil {
 		listing, err = payment.DecodeBankCodeListing(response)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the owners of bank codes: %w", err)
 	}
-	// A faulty replica may have caused the load, and must not cost the cached accounts.
-	table := slot.table.Load()
-	if table == nil || table.revision != listing.Revision {
-		table = newOwnerTable(listing)
-		slot.table.Store(table)
-	}
+	table = newOwnerTable(listing)
+	slot.table.Store(table)
 	return table, nil
 }
 
@@ -100,7 +105,7 @@ func (s *Sealer) WatchOwners(ctx context.Context) {
 		}
 		if s.config.IdleTimeout > 0 && time.Since(useTime) > s.config.IdleTimeout {
 			s.owners.Store(newOwnerSlot())
-		} else if s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion {
+		} else if s.knowsActivation() {
 			_ = s.refreshOwners(ctx) // SealTransfers reports a table that is missing.
 		}
 	}

@@ -29,6 +29,8 @@ type Config struct {
 	// InvalidateKeys, if set, makes Keyring read the keys of participants again.
 	InvalidateKeys func()
 	Ledger         Ledger
+	// OrderVersionRead executes payment.AppendReadVersion, and returns its result and its block.
+	OrderVersionRead func(context.Context) (protocol.Version, protocol.Sequence, error)
 	// IdleTimeout, if positive, is the time without a transfer after which WatchOwners drops the owners instead of polling.
 	IdleTimeout time.Duration
 	// Generator has created the first GeneratedCount accounts.
@@ -43,6 +45,8 @@ type Sealer struct {
 	owners atomic.Pointer[ownerSlot]
 	// isUsed is set by each use of the owners, and cleared by WatchOwners.
 	isUsed atomic.Bool
+	// hasReadActivation means that an ordered read has returned payment.CompactVersion or a later one.
+	hasReadActivation atomic.Bool
 }
 
 // New returns a sealer that knows no owner yet.
@@ -54,31 +58,36 @@ func New(config Config) *Sealer {
 
 var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
 
-// SealTransfers replaces each of transfers, which are encoded transfers or cancellations without an envelope. The cluster
-// must have reached payment.CompactVersion. It waits for f+1 replicas if it does not know the owner of a creditor.
+// SealTransfers replaces each of transfers, which are encoded transfers or cancellations without an envelope, unless the
+// cluster has not reached payment.CompactVersion. It waits for the replicas if it does not know the owner of an account.
 func (s *Sealer) SealTransfers(ctx context.Context, transfers [][]byte) error {
-	table, err := s.getOwners(ctx)
-	if err != nil {
-		return err
-	}
 	const typicalGrowth = 48
 	size := 0
-	for _, data := range transfers {
+	unsealed := make([]*[]byte, len(transfers))
+	for index, data := range transfers {
 		size += len(data) + typicalGrowth
+		unsealed[index] = &transfers[index]
 	}
-	run := sealingRun{Sealer: s, table: table, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
+	run := sealingRun{Sealer: s, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
 	defer instructionPool.Put(run.instruction)
-	var unsealed []*[]byte
-	for index := range transfers {
-		run.decodeTransfer(transfers[index])
-		if recipient, isKnown := run.findRecipient(); isKnown {
-			transfers[index], err = run.encodeTransfer(recipient)
-		} else {
-			unsealed = append(unsealed, &transfers[index])
-		}
+	var err error
+	if s.knowsActivation() {
+		run.table, err = s.getOwners(ctx)
 		if err != nil {
 			return err
 		}
+		unsealed, err = run.sealForKnownOwners(unsealed)
+	}
+	if err == nil && (run.table == nil || run.hasUndecidedAccount) {
+		run.table, err = s.loadCurrentOwners(ctx)
+		if run.table == nil {
+			return err
+		}
+		run.isTableCurrent = true
+		unsealed, err = run.sealForKnownOwners(unsealed)
+	}
+	if err != nil {
+		return err
 	}
 	for chunk := range slices.Chunk(unsealed, payment.MaxOwnerQueryAccounts) {
 		if err := run.sealForQueriedOwners(ctx, chunk); err != nil {
@@ -92,12 +101,38 @@ func (s *Sealer) SealTransfers(ctx context.Context, transfers [][]byte) error {
 type sealingRun struct {
 	*Sealer
 	table *ownerTable
+	// isTableCurrent means that table is a result of loadCurrentOwners. hasUndecidedAccount means that a transfer needs one.
+	isTableCurrent, hasUndecidedAccount bool
 	// buffer holds the results.
 	buffer []byte
 	// instruction is the result of decodeTransfer, and creditorCode the entry of its creditor if hasCreditorCode is set.
 	instruction     *payment.Instruction
 	creditorCode    payment.BankCodeOwner
 	hasCreditorCode bool
+}
+
+// sealForKnownOwners returns the elements of transfers that it has not replaced, in the same memory.
+func (r *sealingRun) sealForKnownOwners(transfers []*[]byte) (unsealed []*[]byte, err error) {
+	unsealed = transfers[:0]
+	for _, data := range transfers {
+		r.decodeTransfer(*data)
+		isUndecided := !r.isTableCurrent && (r.isUndecided(r.instruction.Account) || r.isUndecided(r.instruction.Creditor))
+		r.hasUndecidedAccount = r.hasUndecidedAccount || isUndecided
+		recipient, isKnown := r.findRecipient()
+		if isUndecided || !isKnown {
+			unsealed = append(unsealed, data)
+			continue
+		}
+		*data, err = r.encodeTransfer(recipient)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return unsealed, nil
+}
+
+func (r *sealingRun) isUndecided(account []byte) bool {
+	return r.table.classifyAccount(string(account)) == classUndecided
 }
 
 // decodeTransfer also moves the IBANs behind settlement accounts into the envelope.

@@ -9,6 +9,17 @@ import (
 // maxCachedAccounts bounds the memory of an ownerTable to about 70 MB.
 const maxCachedAccounts = 1 << 20
 
+// accountClass says whether an account ID may be sent to the replicas.
+type accountClass uint8
+
+const (
+	// classUndecided becomes classCustomer if its bank code is mapped. The other classes are final.
+	classUndecided accountClass = iota
+	classPublic
+	// classCustomer is an IBAN behind a settlement account.
+	classCustomer
+)
+
 // ownerTable holds what f+1 replicas have reported under one payment.BankCodeListing. It is safe for concurrent use.
 type ownerTable struct {
 	revision                    uint64
@@ -37,16 +48,33 @@ func newOwnerTable(listing *payment.BankCodeListing) *ownerTable {
 	return table
 }
 
-// findBankCode returns the entry that covers account.
-func (t *ownerTable) findBankCode(account []byte) (_ payment.BankCodeOwner, exists bool) {
-	id := string(account)
+// getEntry returns the entry of the bank code of id, or the zero value. It has no meaning unless id is a valid IBAN.
+func (t *ownerTable) getEntry(id string) payment.BankCodeOwner {
 	var code payment.PaddedBankCode
 	payment.AppendBankCode(code[:0], id)
-	listed, exists := t.codes[code]
-	if !exists || !payment.IsValidIBAN(id) {
+	return t.codes[code]
+}
+
+// findBankCode returns the entry that gives the owner of account.
+func (t *ownerTable) findBankCode(account []byte) (_ payment.BankCodeOwner, exists bool) {
+	id := string(account)
+	listed := t.getEntry(id)
+	if !listed.HasOwner || !payment.IsValidIBAN(id) {
 		return payment.BankCodeOwner{}, false
 	}
 	return listed, true
+}
+
+// classifyAccount returns what a later table can say about the normalized id.
+func (t *ownerTable) classifyAccount(id string) accountClass {
+	listed := t.getEntry(id)
+	switch {
+	case listed.HasSeveralAccounts, !payment.IsValidIBAN(id), listed.FirstAccountHash == payment.HashAccountID(id):
+		return classPublic
+	case listed.IsMapped:
+		return classCustomer
+	}
+	return classUndecided
 }
 
 func (t *ownerTable) isFormerMember(member int) bool {

@@ -70,13 +70,10 @@ func (t *bankCodeTable) setUse(use bankCodeUse) {
 	if use.IsMapped && !t.uses[index].IsMapped {
 		t.mappedCount++
 	}
-	// The first account under a code belongs to its assigned member, if it has one.
-	if previous := &t.uses[index]; use.IsMapped || use.HasSeveralOwners != previous.HasSeveralOwners {
-		t.ownerChangeCount++
-	}
 	if t.uses[index] != use {
 		t.uses[index] = use
 		t.encoded = nil
+		t.ownerChangeCount++
 	}
 }
 

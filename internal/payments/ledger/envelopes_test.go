@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"mirova.example/viewsync/application"
@@ -118,6 +119,7 @@ func (h *harness) requireListedOwners(accounts []string) (codeCount int) {
 	poll := payment.AppendQueryBankCodes(nil, listing.Revision)
 	require.Equal(h, bytes.Equal(h.queryAs(0, poll), poll), true)
 	owners := requireValue(payment.DecodeOwners(h.queryAs(0, payment.AppendQueryOwners(nil, accounts))))
+	listing.Codes = slices.DeleteFunc(listing.Codes, func(listed payment.BankCodeOwner) bool { return !listed.HasOwner })
 	for _, listed := range listing.Codes {
 		for index, account := range accounts {
 			if padBankCodeOf(account) == listed.Code && owners[index] != payment.NoMember {

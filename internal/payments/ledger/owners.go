@@ -52,20 +52,39 @@ func (ledger *Ledger) listBankCodes() *payment.BankCodeListing {
 			listing.FormerMembers = append(listing.FormerMembers, payment.FormerMember{Member: uint16(member), Owner: described.Owner})
 		}
 	}
+	var unmapped []payment.BankCodeOwner
 	for _, use := range s.bankCodes.uses {
-		if use.IsMapped {
-			listing.Codes = append(listing.Codes, payment.BankCodeOwner{Code: use.Code, Member: uint16(ledger.getAccountOwner(use.SettlementAccount)), IsMapped: true})
+		if listed := ledger.describeBankCode(use); listed.IsMapped {
+			listing.Codes = append(listing.Codes, listed)
+		} else {
+			unmapped = append(unmapped, listed)
 		}
 	}
-	mappedCount := len(listing.Codes)
-	for code, member := range s.directory.bankCodeOwners {
-		use := s.bankCodes.getUse(padBankCode([]byte(code)))
-		ownsAllAccounts := use.AccountCount == 0 || !use.HasSeveralOwners && ledger.getAccountOwner(use.FirstAccount) == member
-		if ownsAllAccounts && !use.IsMapped {
-			listing.Codes = append(listing.Codes, payment.BankCodeOwner{Code: use.Code, Member: uint16(member)})
+	for code := range s.directory.bankCodeOwners {
+		if use := s.bankCodes.getUse(padBankCode([]byte(code))); use.AccountCount == 0 && !use.IsMapped {
+			unmapped = append(unmapped, ledger.describeBankCode(use))
 		}
 	}
-	slices.SortFunc(listing.Codes[mappedCount:], func(a, b payment.BankCodeOwner) int { return bytes.Compare(a.Code[:], b.Code[:]) })
+	slices.SortFunc(unmapped, func(a, b payment.BankCodeOwner) int { return bytes.Compare(a.Code[:], b.Code[:]) })
+	listing.Codes = append(listing.Codes, unmapped...)
 	listing.Codes = listing.Codes[:min(len(listing.Codes), payment.MaxListedBankCodes)]
 	return listing
+}
+
+func (ledger *Ledger) describeBankCode(use bankCodeUse) payment.BankCodeOwner {
+	listed := payment.BankCodeOwner{Code: use.Code, IsMapped: use.IsMapped, HasSeveralAccounts: use.AccountCount == severalAccountsCount}
+	if use.AccountCount > 0 {
+		firstID := ledger.table.records.getRecord(int(use.FirstAccount)).getID()
+		listed.FirstAccountHash = payment.HashAccountID(payment.NormalizeAccountID(string(firstID)))
+	}
+	member, isAssigned := ledger.state.directory.bankCodeOwners[string(bytes.TrimRight(use.Code[:], "\x00"))]
+	switch {
+	case use.IsMapped:
+		member = ledger.getAccountOwner(use.SettlementAccount)
+	case !isAssigned, use.HasSeveralOwners, use.AccountCount > 0 && ledger.getAccountOwner(use.FirstAccount) != member:
+		return listed
+	}
+	listed.HasOwner = true
+	listed.Member = uint16(member)
+	return listed
 }

@@ -1,0 +1,32 @@
+package httpserver
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/payment"
+)
+
+var errUnknownAccount = newError(http.StatusNotFound, payment.ReasonUnknownAccount.String(), "the member has no account with exactly this ID")
+
+// refuseCustomer returns refusal if accountID is an IBAN behind a settlement account. It precedes each instruction without
+// an envelope, which would put that IBAN in the log of every replica.
+func (s *Server) refuseCustomer(ctx context.Context, accountID string, refusal error) error {
+	isCustomer, err := s.Sealer.FindCustomers(ctx, accountID)
+	if err == nil && isCustomer[0] {
+		return refusal
+	}
+	return err
+}
+
+// checkLiquidityAccount applies refuseCustomer to a valid funding or defunding.
+func (s *Server) checkLiquidityAccount(ctx context.Context, transfer *api.Payment) error {
+	field, accountID := "creditor", transfer.Creditor
+	if accountID == "" {
+		field, accountID = "debtor", transfer.Debtor
+	}
+	refusal := newInvalidError(fmt.Errorf("%s is a customer's IBAN under a mapped bank code, expected the settlement account", field))
+	return s.refuseCustomer(ctx, accountID, refusal)
+}
