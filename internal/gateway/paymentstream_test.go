@@ -219,6 +219,25 @@ func TestStrictPaymentStreamExecutesNothingAfterAFailedLine(t *testing.T) {
 	})
 }
 
+func TestStrictPaymentStreamExecutesTheLinesBeforeAnInvalidOneOfItsGroup(t *testing.T) {
+	runAtPayerAndStandby(t, func(t *testing.T, cluster *scriptedCluster, gateway *caller) {
+		const lineCount, invalidIndex = 200, 100
+		lines := make([]api.Payment, lineCount)
+		for index := range lines {
+			lines[index] = newPayment(fmt.Sprint("line-", index), "1")
+		}
+		lines[invalidIndex].Amount = "1.001"
+		stream, err := gateway.client.OpenPaymentStream(t.Context(), api.OrderStrict, time.Minute)
+		require.NoError(t, err)
+		require.NoError(t, stream.WriteLines([]byte(encodeLines(lines...))))
+		for index, line := range lines {
+			outcome, _ := stream.ReadOutcome(line.ID) // A failed line has no position.
+			require.Equal(t, outcome.Position != nil, index < invalidIndex)
+		}
+		cluster.requireTotalPaid(100 * invalidIndex)
+	})
+}
+
 func TestRevocationEndsAPaymentStream(t *testing.T) {
 	runAtPayerAndStandby(t, func(t *testing.T, cluster *scriptedCluster, gateway *caller) {
 		scoped := gateway.newScopedCaller(access.ScopePay)

@@ -126,7 +126,7 @@ func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Cont
 // newHTTPServer returns a server whose requests end with ctx.
 func newHTTPServer(ctx context.Context, handler http.Handler, headerTimeout time.Duration, logger *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler:           logPanics(handler, logger),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnectionToContext,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

@@ -90,7 +90,9 @@ func (p *paymentStream) startSubmission(ctx context.Context, lines []*streamLine
 		ctx, cancel := context.WithTimeout(ctx, p.timeout)
 		defer cancel()
 		last := p.submitOrDivide(ctx, lines, previous, current)
-		hasFailed := p.order == api.OrderStrict && slices.ContainsFunc(lines, (*streamLine).mayExecuteLater)
+		// The submissions of divided lines are still in progress, and report a failure themselves.
+		isDivided := last != previous
+		hasFailed := p.order == api.OrderStrict && !isDivided && slices.ContainsFunc(lines, (*streamLine).mayExecuteLater)
 		if hasFailed {
 			p.endIntake(errEarlierLineFailed)
 			current.markAccepted(nil)
