@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -43,3 +44,8 @@ func TestStaleIndependentRowIsNotQueued(t *testing.T) {
 	require.ErrorIs(t, reported, ErrSubmitAlone)
 	require.Equal(t, term.GetUnresolvedCount(), 0)
 }
+
+// version4Sealer leaves each transfer as it is.
+type version4Sealer struct{ Sealer }
+
+func (version4Sealer) SealTransfers(context.Context, [][]byte) error { return nil }
