@@ -19,7 +19,7 @@ import (
 func newKeyring(directory *config.Directory, keys *envelope.ClusterDirectory, queryLedger func([]byte) ([]byte, error)) *envelope.Keyring {
 	return envelope.NewKeyring(envelope.Config{
 		ClusterID: keys.GetEpochs().Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID),
-		Keys: keys, FindPrivateKey: directory.FindKey, QueryLedger: queryLedger,
+		Keys: keys, FindPrivateKey: directory.LoadKey, QueryLedger: queryLedger,
 	})
 }
 

@@ -43,7 +43,7 @@ force when it began. Afterwards, back up everything in DIR except data/.`,
 		return nil
 	})
 	rotate.Flags().BoolVar(&onlyPrepares, "prepare", false, "only write the next keys, so that gateways and programs on other hosts can get them first")
-	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand())
+	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand(), newProtectCommand(), newUnprotectCommand())
 }
 
 func newHandOverCommand() *cobra.Command {
@@ -55,7 +55,7 @@ encrypted under the current one. "keys rotate" does this by itself; a vote on ke
 		Example: "  viewsync keys hand-over backup/gateway.key --dir /var/lib/viewsync",
 		Args:    cobra.ExactArgs(1),
 	}, func(run *memberRun, arguments []string) error {
-		earlier, err := config.ReadPrivateKey(arguments[0])
+		earlier, err := config.KeyStore{Directory: run.path}.ReadPrivateKey(arguments[0])
 		if err != nil {
 			return err
 		}

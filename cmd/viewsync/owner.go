@@ -14,7 +14,8 @@ import (
 // writingCommands holds the commands that create files in an existing --dir, each with the Boolean flag without which
 // it only reads, if any.
 var writingCommands = map[string]string{
-	"archive": "", "clock confirm": "", "gateway": "", "keys rotate": "", "local": "", "members announce": "", "members list": "save-epochs",
+	"archive": "", "clock confirm": "", "gateway": "", "keys protect": "", "keys rotate": "", "keys unprotect": "",
+	"local": "", "members announce": "", "members list": "save-epochs",
 	"prune": "", "replica": "", "setup join": "", "tokens create": "", "tokens rotate": "", "verify": "restore-results",
 }
 

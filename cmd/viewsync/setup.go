@@ -54,7 +54,7 @@ func newSetupKeysCommand() *cobra.Command {
 			return nil
 		},
 	}
-	addDirectoryFlag(command, &directory, "replica directory to create; it must be absent or empty")
+	addDirectoryFlag(command, &directory, "replica directory to create; it must be absent, or hold at most a settings.toml with [keys] commands")
 	addRequiredFlag(command, &name, "name", "name of the firm")
 	command.Flags().StringVar(&host, "host", "", "host name or IP address at which the other firms reach the replica; required without --participant")
 	command.Flags().BoolVar(&isParticipant, "participant", false, "for a firm that runs only a gateway, and joins a running cluster")

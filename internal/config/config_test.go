@@ -105,7 +105,7 @@ verify_all_batches = true
 	require.NoError(t, err)
 	expected := Settings{
 		Listen:  ListenAddresses{"0.0.0.0:9000", "127.0.0.1:7105", "127.0.0.1:7106", "127.0.0.1:7107"},
-		Gateway: GatewaySettings{TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key", AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}},
+		Gateway: GatewaySettings{TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key", keyStore: KeyStore{path}, AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}},
 		Tuning:  tuning.NewDefaultTuning(4),
 	}
 	expected.Tuning.BatchInterval, expected.Tuning.PipelineDepth, expected.Tuning.VerifyAllBatches = 2*time.Millisecond, 4, true

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -36,24 +38,32 @@ func newInvalidFileError(format string, arguments ...any) error {
 
 // readSmallFile returns the decoded content of a text file. It does not report a broken link as a missing file, which a caller may take for defaults.
 func readSmallFile(path string) ([]byte, error) {
+	content, _, err := readSmallFileAndInfo(path)
+	return content, err
+}
+
+// readSmallFileAndInfo also returns the attributes of the file that it has read, even if path is replaced meanwhile.
+func readSmallFileAndInfo(path string) ([]byte, fs.FileInfo, error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if target, err := os.Readlink(path); err == nil {
-			return nil, fmt.Errorf("%s is a link to %s, which does not exist", path, target)
+			return nil, nil, fmt.Errorf("%s is a link to %s, which does not exist", path, target)
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
 	if len(content) > maxFileSize {
-		return nil, newInvalidFileError("%s is larger than %d bytes", path, maxFileSize)
+		return nil, nil, newInvalidFileError("%s is larger than %d bytes", path, maxFileSize)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return textfile.Decode(content)
+	info, statErr := file.Stat()
+	content, err = textfile.Decode(content)
+	return content, info, cmp.Or(statErr, err)
 }
 
 // readVersionedFile checks format_version first, so that a newer file is not reported by its unknown keys.
@@ -112,13 +122,13 @@ func writeNewFile(path string, content []byte, mode fs.FileMode) error {
 	return nil
 }
 
-// createEmptyDirectory durably creates path, or accepts it if it is an empty directory.
-func createEmptyDirectory(path string, mode fs.FileMode) error {
+// createEmptyDirectory durably creates path, or accepts it if it is a directory that holds at most allowedNames.
+func createEmptyDirectory(path string, mode fs.FileMode, allowedNames ...string) error {
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(path)
-	if len(entries) > 0 {
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !slices.Contains(allowedNames, entry.Name()) }) {
 		return fmt.Errorf("%s is not empty and is never overwritten; choose another directory", path)
 	}
 	return errors.Join(err, durablefile.Sync(filepath.Join(path, "..")))

@@ -35,6 +35,8 @@ type S3Settings struct {
 	AccessKeyID string `toml:"access_key_id"`
 	// SecretKeyFile holds the secret access key. Loading resolves a relative path against the replica directory.
 	SecretKeyFile string `toml:"secret_key_file"`
+
+	keyStore KeyStore
 }
 
 // GetKeepBytes returns the limit of the log in bytes, or 0 if there is none.
@@ -59,6 +61,7 @@ func (h *HistorySettings) complete(replicaPath string) error {
 	if !filepath.IsAbs(h.S3.SecretKeyFile) {
 		h.S3.SecretKeyFile = filepath.Join(replicaPath, h.S3.SecretKeyFile)
 	}
+	h.S3.keyStore = KeyStore{replicaPath}
 	_, err := h.S3.ParseEndpoint()
 	return err
 }
@@ -77,6 +80,6 @@ func (s *S3Settings) ParseEndpoint() (*url.URL, error) {
 
 // ReadSecretKey returns the secret access key.
 func (s *S3Settings) ReadSecretKey() (string, error) {
-	content, err := readSecretFile(s.SecretKeyFile)
+	content, err := s.keyStore.ReadSecret(s.SecretKeyFile)
 	return strings.TrimSpace(string(content)), err
 }

@@ -78,6 +78,14 @@ func generateKeyFile() (privateKey ed25519.PrivateKey, content []byte, err error
 
 // write creates the secret files and the descriptor in the existing directory.
 func (s *memberSecrets) write(directory string) error {
+	// A failing key command leaves no file.
+	for _, fileName := range keyFileNames {
+		content, err := KeyStore{directory}.encodeSecret(filepath.Join(directory, fileName), s.files[fileName])
+		if err != nil {
+			return err
+		}
+		s.files[fileName] = content
+	}
 	for fileName, content := range s.files {
 		if err := writeNewFile(filepath.Join(directory, fileName), content, secretFileMode); err != nil {
 			return err
@@ -90,12 +98,12 @@ func (s *memberSecrets) write(directory string) error {
 	return writeNewFile(filepath.Join(directory, DescriptorFileName), appendKeyProofs(content, s.member, s.keys), publicFileMode)
 }
 
-// ReadPrivateKey reads an Ed25519 key in PKCS #8 PEM form from a file that other users cannot access.
+// ReadPrivateKey is KeyStore.ReadPrivateKey for the directory that holds path.
 func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
-	content, err := readSecretFile(path)
-	if err != nil {
-		return nil, err
-	}
+	return KeyStore{filepath.Dir(path)}.ReadPrivateKey(path)
+}
+
+func parsePrivateKey(path string, content []byte) (ed25519.PrivateKey, error) {
 	block, _ := pem.Decode(content)
 	if block == nil || block.Type != privateKeyPEMType {
 		return nil, newInvalidFileError("%s: no PEM block of type %s", path, privateKeyPEMType)
@@ -109,7 +117,7 @@ func ReadPrivateKey(path string) (ed25519.PrivateKey, error) {
 }
 
 // ReadTLSKey returns the content of gateway.tls_key, which is a secret file.
-func (s GatewaySettings) ReadTLSKey() ([]byte, error) { return readSecretFile(s.TLSKey) }
+func (s GatewaySettings) ReadTLSKey() ([]byte, error) { return s.keyStore.ReadSecret(s.TLSKey) }
 
 // readSecretFile checks the mode, except on Windows, where it does not say who has access.
 func readSecretFile(path string) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"mirova.example/viewsync/internal/support/durablefile"
 )
@@ -33,17 +34,49 @@ func (m Member) ListKeys() [3]Hex32 { return [...]Hex32{m.ReplicaKey, m.ClientKe
 // GetPublicKey returns the public half of key.
 func GetPublicKey(key ed25519.PrivateKey) Hex32 { return Hex32(key.Public().(ed25519.PublicKey)) }
 
-// FindKey returns the private half of publicKey if a key file holds it now, and otherwise nil.
-func (d *Directory) FindKey(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey {
-	// In this order, a concurrent InstallKeys cannot hide the key.
+// listKeyFileNames returns the next keys first, so that a concurrent InstallKeys cannot hide a key from a search.
+func listKeyFileNames() (names []string) {
 	for _, suffix := range []string{NextKeySuffix, ""} {
 		for _, name := range keyFileNames {
-			if key, err := ReadPrivateKey(filepath.Join(d.Path, name+suffix)); err == nil && GetPublicKey(key) == publicKey {
-				return key
-			}
+			names = append(names, name+suffix)
 		}
 	}
-	return nil
+	return names
+}
+
+// LoadKey returns the private half of publicKey if a key file holds it now, and otherwise nil. It fails with
+// ErrKeyCommand if the file is protected and cannot be loaded.
+func (d *Directory) LoadKey(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
+	return d.searchKeyFiles(publicKey, unlimitedWait)
+}
+
+// PollKey is LoadKey that returns nil instead of waiting for keys.load_command. A later call has the result.
+func (d *Directory) PollKey(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
+	return d.searchKeyFiles(publicKey, 0)
+}
+
+// FindKey is LoadKey for a client whose key is retired, which holds a lock during the call and repeats it after nil.
+func (d *Directory) FindKey(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey {
+	const maxWait = 3 * time.Second
+	key, _ := d.searchKeyFiles(publicKey, maxWait)
+	return key
+}
+
+func (d *Directory) searchKeyFiles(publicKey Hex32, maxWait time.Duration) (_ ed25519.PrivateKey, commandError error) {
+	for _, name := range listKeyFileNames() {
+		file, err := readKeyFile(filepath.Join(d.Path, name))
+		if err != nil || file.isProtected() && file.publicKey != publicKey.String() {
+			continue
+		}
+		key, err := d.GetKeyStore().openPrivateKey(file, maxWait)
+		if err == nil && GetPublicKey(key) == publicKey {
+			return key, nil
+		}
+		if errors.Is(err, ErrKeyCommand) {
+			commandError = err
+		}
+	}
+	return nil, commandError
 }
 
 // ReadCurrentKey returns the result of readKey, such as (*Directory).ReadGatewayKey, with a directory whose epochs list
@@ -117,7 +150,11 @@ func createNextKey(keyPath string) error {
 	if err != nil {
 		return err
 	}
-	_, content, err := generateKeyFile()
+	_, secret, err := generateKeyFile()
+	if err != nil {
+		return err
+	}
+	content, err := KeyStore{filepath.Dir(keyPath)}.encodeSecret(keyPath+NextKeySuffix, secret)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,8 @@ type Settings struct {
 type settingsFile struct {
 	*Settings
 	Tuning tuningTable `toml:"tuning"`
+	// Keys is not in Settings, because KeyStore reads it for each command.
+	Keys keyCommands `toml:"keys"`
 }
 
 // ListenAddresses are the addresses to bind. They default to those in the cluster file, with all
@@ -72,6 +74,9 @@ type GatewaySettings struct {
 	// A transfer with any other ID then needs no history. It is unset because nothing proves the list complete. Set it
 	// if the gateway cannot read those transfers. See journal/bugs/w1104-unclean-funding-id-across-agents.md.
 	UncleanLiquidityIDs *[]string `toml:"unclean_liquidity_ids"`
+
+	// keyStore is set with TLSKey.
+	keyStore KeyStore
 }
 
 func loadSettings(path string, published Addresses, replicaCount int, parameters protocol.Parameters) (Settings, error) {
@@ -89,13 +94,16 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 		return Settings{}, err
 	}
 	defaults := settings.Listen
-	file := settingsFile{&settings, newTuningTable(&settings.Tuning)}
+	file := settingsFile{Settings: &settings, Tuning: newTuningTable(&settings.Tuning)}
 	if err := decodeTOML(path, content, &file); err != nil {
 		return Settings{}, err
 	}
 	settings.Warning = file.Tuning.ignoreRemovedKeys(&settings.Tuning, parameters)
-	if err := cmp.Or(settings.validate(defaults, parameters), settings.History.complete(filepath.Dir(path))); err != nil {
+	if err := cmp.Or(settings.validate(defaults, parameters), file.Keys.validate(), settings.History.complete(filepath.Dir(path))); err != nil {
 		return Settings{}, newInvalidFileError("%s: %w", path, err)
+	}
+	if settings.Gateway.TLSKey != "" {
+		settings.Gateway.keyStore = KeyStore{filepath.Dir(path)}
 	}
 	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey, &settings.Gateway.CheckpointDirectory} {
 		if *file != "" && !filepath.IsAbs(*file) {

@@ -37,13 +37,13 @@ func NewClusterOptions() ClusterOptions {
 }
 
 // CreateMember generates one member's keys, gateway token and descriptor in directory, which must be
-// absent or empty.
+// absent or hold at most settings.toml, whose [keys] commands then store the keys.
 func CreateMember(directory, name string, addresses Addresses) error {
 	secrets, err := generateSecrets(name, addresses)
 	if err != nil {
 		return err
 	}
-	if err := createEmptyDirectory(directory, replicaDirectoryMode); err != nil {
+	if err := createEmptyDirectory(directory, replicaDirectoryMode, SettingsFileName); err != nil {
 		return err
 	}
 	if err := secrets.write(directory); err != nil {

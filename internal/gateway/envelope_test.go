@@ -154,7 +154,7 @@ func (c *scriptedCluster) listKeyrings() (keyrings []payment.Opener) {
 	for member, directory := range c.directories {
 		epochs := directory.Cluster.GetEpochs()
 		keyrings = append(keyrings, envelope.NewKeyring(envelope.Config{
-			ClusterID: epochs.Latest().ClusterID, Member: protocol.MemberID(member), FindPrivateKey: directory.FindKey,
+			ClusterID: epochs.Latest().ClusterID, Member: protocol.MemberID(member), FindPrivateKey: directory.LoadKey,
 			Keys: &envelope.EpochDirectory{GetEpochs: func() *protocol.Epochs { return epochs }},
 		}))
 	}

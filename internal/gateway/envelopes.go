@@ -22,7 +22,7 @@ func (g *Gateway) createSealer(hasRealisticAccounts bool) {
 	participants := envelope.NewParticipantCache(g.reader)
 	g.keyring = envelope.NewKeyring(envelope.Config{
 		ClusterID: g.reader.GetEpochs().Latest().ClusterID, Member: g.member,
-		Keys: participants.NewDirectory(), FindPrivateKey: g.directory.FindKey,
+		Keys: participants.NewDirectory(), FindPrivateKey: g.directory.LoadKey,
 		QueryLedger: func(query []byte) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 			defer cancel()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,7 +35,7 @@ func (g *Gateway) keepKeysHandedOver(ctx context.Context, report func(error)) {
 	}
 	var pending []*earlierKey
 	// A gateway that starts before gateway.key.next has been renamed never uses the key in gateway.key.
-	previous, _ := config.ReadPrivateKey(filepath.Join(g.directory.Path, config.GatewayKeyFileName)) // Without the file, no key is earlier.
+	previous := g.readInstalledKey(ctx, report)
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, handoverInterval) {
 		current := g.client.GetPrivateKey()
 		committee := g.client.GetEpochs().Latest()
@@ -50,6 +51,18 @@ func (g *Gateway) keepKeysHandedOver(ctx context.Context, report func(error)) {
 		}
 		var err error
 		pending, err = g.handOverMissingKeys(ctx, committee, pending, current)
+		report(err)
+	}
+}
+
+// readInstalledKey returns the key in gateway.key, or nil without that file. It retries a failing key command until ctx ends.
+func (g *Gateway) readInstalledKey(ctx context.Context, report func(error)) ed25519.PrivateKey {
+	defer report(nil)
+	for {
+		key, err := config.ReadPrivateKey(filepath.Join(g.directory.Path, config.GatewayKeyFileName))
+		if !errors.Is(err, config.ErrKeyCommand) || wait.Sleep(ctx, handoverInterval) != nil {
+			return key
+		}
 		report(err)
 	}
 }

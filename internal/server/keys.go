@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/support/health"
 )
 
 type replicaKey struct {
@@ -20,10 +21,13 @@ type keyring struct {
 	directory *config.Directory
 	loaded    map[signing.PublicKey]*replicaKey
 	current   atomic.Pointer[replicaKey]
+	// loadFailure reports the latest failure of keys.load_command, until a key is loaded.
+	loadFailure *health.Condition
 }
 
-func newKeyring(directory *config.Directory, first ed25519.PrivateKey) *keyring {
+func newKeyring(directory *config.Directory, first ed25519.PrivateKey, registry *health.Registry) *keyring {
 	k := &keyring{directory: directory, loaded: map[signing.PublicKey]*replicaKey{}}
+	k.loadFailure = registry.Register("replica_key_unloadable", health.Warning, 0)
 	k.current.Store(k.addKey(first))
 	return k
 }
@@ -34,11 +38,16 @@ func (k *keyring) addKey(standard ed25519.PrivateKey) *replicaKey {
 	return key
 }
 
-// findKey reads the key files if publicKey is new, so a rotation needs no restart. It returns nil if none holds it.
+// findKey reads the key files if publicKey is new, so a rotation needs no restart. It returns nil if none holds it,
+// and while keys.load_command runs, for which the loop never waits.
 func (k *keyring) findKey(publicKey signing.PublicKey) *replicaKey {
 	if k.loaded[publicKey] == nil {
-		if standard := k.directory.FindKey(publicKey); standard != nil {
+		standard, err := k.directory.PollKey(publicKey)
+		if standard != nil {
 			k.addKey(standard)
+		}
+		if standard != nil || err != nil {
+			k.loadFailure.Report(err)
 		}
 	}
 	return k.loaded[publicKey]

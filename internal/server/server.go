@@ -151,7 +151,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 		options.Health = health.NewRegistry(options.Logger)
 	}
 	s := &server{Options: options, directory: directory, failures: make(chan error, 1), counters: newCounters()}
-	s.keys = newKeyring(directory, key)
+	s.keys = newKeyring(directory, key, s.Health)
 	s.identity = protocol.Identity{
 		Committee: directory.Cluster.ToProtocol(),
 		Self:      protocol.MemberID(directory.Self.ID),

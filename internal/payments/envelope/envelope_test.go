@@ -71,11 +71,11 @@ func (c *testCluster) newKeyring(member protocol.MemberID) *Keyring {
 	number, _, _ := c.FindGatewayKey(member)
 	return NewKeyring(Config{
 		Member: member, Keys: c,
-		FindPrivateKey: func(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey {
+		FindPrivateKey: func(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
 			if c.keys[number].PublicKey != publicKey {
-				return nil
+				return nil, nil
 			}
-			return c.privateKeys[number]
+			return c.privateKeys[number], nil
 		},
 		QueryLedger: func([]byte) ([]byte, error) { return payment.EncodeHandovers(c.handovers), c.queryError },
 	})

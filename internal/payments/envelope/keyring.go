@@ -16,7 +16,8 @@ type Config struct {
 	Member    protocol.MemberID
 	Keys      KeyDirectory
 	// FindPrivateKey returns the private half of publicKey if one of the member's key files holds it, and otherwise nil.
-	FindPrivateKey func(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey
+	// It fails if a file holds the key but cannot be loaded now.
+	FindPrivateKey func(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error)
 	// QueryLedger returns the ledger's response to query, or an error within a bounded time.
 	QueryLedger func(query []byte) ([]byte, error)
 }

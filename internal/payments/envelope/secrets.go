@@ -41,17 +41,17 @@ func (s *secretStore) getSecret(key payment.KeyNumber) *ecdh.PrivateKey {
 }
 
 // readKeyFile returns the secret of key if that is known or in a key file, and otherwise nil.
-func (s *secretStore) readKeyFile(key *ListedKey) *ecdh.PrivateKey {
+func (s *secretStore) readKeyFile(key *ListedKey) (*ecdh.PrivateKey, error) {
 	if secret := s.getSecret(key.Number); secret != nil || key.Member != s.config.Member {
-		return secret
+		return secret, nil
 	}
-	found := s.config.FindPrivateKey(key.PublicKey)
+	found, err := s.config.FindPrivateKey(key.PublicKey)
 	if found == nil {
-		return nil
+		return nil, err
 	}
 	secret := deriveSecret(found)
 	s.secrets.Store(key.Number, secret)
-	return secret
+	return secret, nil
 }
 
 // findSecret returns the secret of key, or nil if the member does not hold it.
@@ -72,8 +72,8 @@ func (s *secretStore) findSecret(key *ListedKey) (*ecdh.PrivateKey, error) {
 	if failed := s.failedSearches[searchKey]; time.Since(failed.endTime) < reloadInterval {
 		return nil, failed.err
 	}
-	if secret := s.readKeyFile(key); secret != nil {
-		return secret, nil
+	if secret, err := s.readKeyFile(key); secret != nil || err != nil {
+		return secret, err
 	}
 	err := s.loadHandovers()
 	if secret := s.getSecret(key.Number); secret != nil {
@@ -107,7 +107,14 @@ func (s *secretStore) loadHandovers() error {
 		if err != nil {
 			return err
 		}
-		if exists && s.readKeyFile(&recipient) != nil {
+		if !exists {
+			continue
+		}
+		secret, err := s.readKeyFile(&recipient)
+		if err != nil {
+			return err
+		}
+		if secret != nil {
 			knownKeys = append(knownKeys, number)
 		}
 	}

@@ -77,9 +77,10 @@ func NewEmptyIndex(member protocol.MemberID) Index { return Index{member: member
 // readSecret returns the key that authenticates segments: the gateway key or, in a directory that runs no gateway, the
 // client key. It reads the file each time, so that all processes move to a new key at once.
 func (x Index) readSecret() ([]byte, error) {
-	secret, err := os.ReadFile(filepath.Join(x.keyDirectory, config.GatewayKeyFileName))
+	store := config.KeyStore{Directory: x.keyDirectory}
+	secret, err := store.ReadSecret(filepath.Join(x.keyDirectory, config.GatewayKeyFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return os.ReadFile(filepath.Join(x.keyDirectory, config.ClientKeyFileName))
+		return store.ReadSecret(filepath.Join(x.keyDirectory, config.ClientKeyFileName))
 	}
 	return secret, err
 }

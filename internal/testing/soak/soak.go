@@ -170,7 +170,7 @@ func loadKeyring(path string) (payment.Opener, error) {
 	}
 	epochs := directory.Cluster.GetEpochs()
 	return envelope.NewKeyring(envelope.Config{
-		ClusterID: epochs.Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID), FindPrivateKey: directory.FindKey,
+		ClusterID: epochs.Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID), FindPrivateKey: directory.LoadKey,
 		Keys:        &envelope.EpochDirectory{GetEpochs: func() *protocol.Epochs { return epochs }},
 		QueryLedger: func([]byte) ([]byte, error) { return payment.EncodeHandovers(nil), nil },
 	}), nil

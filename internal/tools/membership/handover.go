@@ -30,8 +30,10 @@ func (m *Member) HandOverKey(ctx context.Context, earlier ed25519.PrivateKey) er
 		}
 		key, isListed = m.findKeyNumber(earlier)
 	}
-	current := m.directory.FindKey(m.getOwnKeys().GatewayKey)
+	current, err := m.directory.LoadKey(m.getOwnKeys().GatewayKey)
 	switch {
+	case err != nil:
+		return err
 	case committee.Version < payment.CompactVersion:
 		return fmt.Errorf("%w: the protocol version is %d, expected at least %d", errHandoverRefused, committee.Version, payment.CompactVersion)
 	case !isListed:
@@ -92,13 +94,17 @@ func (m *Member) findKeyNumber(key ed25519.PrivateKey) (_ payment.KeyNumber, exi
 func (m *Member) LacksKeyToHandOver() bool {
 	_, currencyError := paymentconfig.GetCurrency(m.directory.Cluster)
 	hasEnvelopes := currencyError == nil && m.GetEpochs().Latest().Version >= payment.CompactVersion
-	return hasEnvelopes && m.directory.FindKey(m.getOwnKeys().GatewayKey) == nil
+	key, loadError := m.directory.LoadKey(m.getOwnKeys().GatewayKey)
+	return hasEnvelopes && key == nil && loadError == nil
 }
 
 // handOverInstalledKey precedes the replacement of gateway.key. A refusal must not keep a leaked key from being rotated, and
 // leaves the key in the member's backup.
 func (m *Member) handOverInstalledKey(ctx context.Context) error {
 	installed, readError := config.ReadPrivateKey(filepath.Join(m.directory.Path, config.GatewayKeyFileName))
+	if errors.Is(readError, config.ErrKeyCommand) {
+		return readError
+	}
 	_, currencyError := paymentconfig.GetCurrency(m.directory.Cluster)
 	if hasPaymentKey := readError == nil && currencyError == nil; !hasPaymentKey {
 		return nil

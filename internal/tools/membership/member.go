@@ -226,7 +226,10 @@ func (m *Member) executeAction(ctx context.Context, action *governance.Action, n
 
 func (m *Member) orderAction(ctx context.Context, action *governance.Action, newKeys []ed25519.PrivateKey) (result governance.Result, _ error) {
 	committee := m.GetEpochs().Latest()
-	replicaKey := m.directory.FindKey(m.getOwnKeys().ReplicaKey)
+	replicaKey, err := m.directory.LoadKey(m.getOwnKeys().ReplicaKey)
+	if err != nil {
+		return result, err
+	}
 	if replicaKey == nil {
 		_, err := m.directory.ReadReplicaKey()
 		return result, errors.Join(fmt.Errorf("%s lacks the member's current replica key, which signs its decisions", m.directory.Path), err)
