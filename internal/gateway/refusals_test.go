@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,19 +61,27 @@ func TestAutomaticRetryThroughAStandbyKeepsEachKindOfDuplicateRefused(t *testing
 	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled settled settled")
 }
 
+// Whether the payer has read the close of the day before the retry decides whether it can see the successor.
 func TestAutomaticRetryDoesNotReturnTheSuccessorOfAnExceededOriginal(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	cluster.startPayer()
-	cluster.startGateway(1).requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: "1"})
-	cluster.advanceDays(windowDays)
-	sender := cluster.startGateway(2)
-	proxyURL := cluster.startAnswerLosingProxy(func() {
-		cluster.advanceDays(1)
-		sender.requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(2), Creditor: getAccountID(0), Amount: "2"})
-	})
-	rows := []api.Payment{newReturn("first", "2", api.Original{ID: "shared"}), newPayment("second", "1")}
-	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "return_exceeds_original settled")
-	require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled")
+	for _, readsCalendar := range []bool{false, true} {
+		t.Run(fmt.Sprint("after a read of the calendar: ", readsCalendar), func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			payer := cluster.startPayer()
+			cluster.startGateway(1).requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(1), Creditor: getAccountID(0), Amount: "1"})
+			cluster.advanceDays(windowDays)
+			sender := cluster.startGateway(2)
+			proxyURL := cluster.startAnswerLosingProxy(func() {
+				cluster.advanceDays(1)
+				sender.requireSettled(api.Payment{ID: "shared", Debtor: getAccountID(2), Creditor: getAccountID(0), Amount: "2"})
+				if readsCalendar {
+					payer.waitUntilReady()
+				}
+			})
+			rows := []api.Payment{newReturn("first", "2", api.Original{ID: "shared"}), newPayment("second", "1")}
+			require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "return_exceeds_original settled")
+			require.Equal(t, formatReasons(cluster.submitWithRetries(proxyURL, rows...)), "settled settled")
+		})
+	}
 }
 
 func TestRefusalsOfALaterSegmentDoNotMakeEarlierRowsRepeated(t *testing.T) {

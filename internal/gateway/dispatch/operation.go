@@ -98,6 +98,10 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 	case history.holder != nil:
 		o.reason = payment.ReasonDuplicateID
 		o.isPermanent = history.isIDHeld && GetPartition(history.holder) == 0
+	case o.reason == payment.ReasonUnknownOriginal && pinnedRefusal != payment.ReasonNone:
+		// The original of the earlier attempt has expired, or the pin hides its successor.
+		o.reason = pinnedRefusal
+		o.isRefusedByPin = true
 	case o.reason != payment.ReasonNone:
 	case o.date > current.today:
 		o.reason = payment.ReasonFutureDate
