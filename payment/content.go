@@ -2,6 +2,8 @@ package payment
 
 import (
 	"bytes"
+	"slices"
+	"strings"
 	"sync"
 )
 
@@ -25,7 +27,8 @@ func HasSameContent(recorded, resent []byte) bool {
 
 // CompareContent reports whether two encoded transfers are the same payment: all their fields are equal, whatever their
 // layout and the spelling of an IBAN or of the ID. If either has the layout of version 1, only the fields of version 1
-// count. If recorded has that of version 2, Details do not, since a file's first submission may have omitted them. A
+// count. If recorded has that of version 2, Details do not, since a file's first submission may have omitted them. Nor
+// do they if only one has any and the ID is also an ISO 20022 identifier: submit of v0.4.0 omits those of a pacs.008 under any version. A
 // cancellation has the content of its payment. See OpenTransfer for a transfer with an envelope.
 func CompareContent(recorded, resent []byte) Comparison {
 	if bytes.Equal(recorded, resent) {
@@ -55,6 +58,8 @@ func CompareContent(recorded, resent []byte) Comparison {
 		ignoresDetails = ignoresDetails || index == 0 && instruction.Version < CompactVersion
 		hasEnvelope = hasEnvelope || instruction.Envelope.State != EnvelopeAbsent
 	}
+	lacksDetails := transfers[0].Details == Details{} || transfers[1].Details == Details{}
+	ignoresDetails = ignoresDetails || lacksDetails && transfers[0].hasISOIdentifierAsID()
 	for index := range transfers {
 		if hasVersion1 {
 			transfers[index] = getVersion1Content(transfers[index])
@@ -74,6 +79,12 @@ func CompareContent(recorded, resent []byte) Comparison {
 		return ContentUnknown
 	}
 	return ContentEqual
+}
+
+// hasISOIdentifierAsID is true of every payment from a pacs.008. ID must be a result of CleanPaymentID.
+func (transfer *Transfer) hasISOIdentifierAsID() bool {
+	identifiers := transfer.listSecondaryIDs()
+	return slices.ContainsFunc(identifiers[:], func(identifier string) bool { return strings.EqualFold(CleanPaymentID(identifier), transfer.ID) })
 }
 
 // ClearPrivateFields clears what an envelope would hold.

@@ -59,6 +59,27 @@ func TestResendAcrossTheUpgradeMayAddDetails(t *testing.T) {
 	cluster.requireTotalPaid(100)
 }
 
+// submit of v0.4.0 omits the parties of a pacs.008 under protocol version 5 too.
+func TestPacs008RepeatsWithAndWithoutItsParties(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	newForms := func(id string) (withParties, withoutParties api.Payment) {
+		withParties, withoutParties = newPrivatePayment(id), newPayment(id, "1")
+		withParties.TransactionID, withoutParties.TransactionID, withoutParties.Reference = id, id, withParties.Reference
+		return withParties, withoutParties
+	}
+	withParties, withoutParties := newForms("earlier release first")
+	payer.requireOutcomes("settled repeated", withoutParties, withParties)
+	payer.requireOutcomes("repeated", withParties)
+	withParties.Reference = "Invoice 8"
+	payer.requireOutcomes("duplicate_id", withParties)
+	withParties, withoutParties = newForms("later release first")
+	payer.requireSettled(withParties)
+	withParties.DebtorName = "Other"
+	payer.requireOutcomes("repeated duplicate_id", withoutParties, withParties)
+	cluster.requireTotalPaid(200)
+}
+
 func TestInvalidDetailsAreRefusedByName(t *testing.T) {
 	payer, submitted := newScriptedCluster(t).startPayer(), newPrivatePayment("p")
 	submitted.DebtorAddress = strings.Repeat("é", payment.MaxAddressLength)

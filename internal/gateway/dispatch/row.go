@@ -165,7 +165,8 @@ func (r *Row) matchesRow(earlier *Row) bool {
 	if r.returnDigest != "" {
 		return r.returnDigest == earlier.returnDigest
 	}
-	return r.isCompact == earlier.isCompact && payment.HasSameContent(earlier.data, r.data)
+	// The first argument ignores details if it has the layout of version 2, which the record of earlier would not have.
+	return payment.HasSameContent(earlier.data, r.data) && payment.HasSameContent(r.data, earlier.data)
 }
 
 func (r *Row) hasExpired(cutoff payment.Date) bool { return r.date != 0 && r.date < cutoff }
