@@ -22,6 +22,7 @@ const (
 	KindReadPosition
 	KindQueryReservations
 	KindSetSettlementAccount
+	KindSequencedSetting
 )
 
 // Position is the block of an instruction, and its index among the instructions that the block executed.
@@ -178,7 +179,7 @@ func GetRecordedReservation(instruction []byte) Position {
 	return reservation
 }
 
-// isValidAcceptanceInstruction validates data, whose kind is from KindSetAcceptance through KindSetSettlementAccount.
+// isValidAcceptanceInstruction validates data, whose kind is from KindSetAcceptance through KindSequencedSetting.
 func isValidAcceptanceInstruction(data []byte) (isValid bool) {
 	switch Kind(data[0]) {
 	case KindSetAcceptance:
@@ -192,6 +193,8 @@ func isValidAcceptanceInstruction(data []byte) (isValid bool) {
 		isValid = len(data) == 1
 	case KindQueryReservations:
 		_, isValid = DecodeReservationQuery(data)
+	case KindSequencedSetting:
+		_, _, isValid = DecodeSequencedSetting(data)
 	default:
 		_, _, isValid = DecodeSetSettlementAccount(data)
 	}

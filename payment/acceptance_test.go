@@ -81,6 +81,7 @@ func FuzzAcceptanceValuesHaveOneEncoding(f *testing.F) {
 	mapping, err := payment.AppendSetSettlementAccount(nil, "GBNWBK", debtorIBAN)
 	require.NoError(f, err)
 	f.Add(mapping)
+	f.Add(payment.AppendSequencedSetting(nil, 300, mapping))
 	f.Add(payment.AppendDecision(nil, &payment.Decision{Reservation: position, Verdict: payment.VerdictReject, ReasonCode: payment.ReasonCode([]byte("AC04")), Transfer: mapping}))
 	f.Add(payment.AppendRecordOutcome(nil, position))
 	f.Add(payment.AppendReservationQuery(nil, payment.ReservationQuery{List: payment.ListDecided, Cursor: position, Time: 5}))
@@ -98,6 +99,9 @@ func FuzzAcceptanceValuesHaveOneEncoding(f *testing.F) {
 		case payment.KindQueryReservations:
 			query, _ := payment.DecodeReservationQuery(data)
 			encoded = payment.AppendReservationQuery(nil, query)
+		case payment.KindSequencedSetting:
+			readSequence, setting, _ := payment.DecodeSequencedSetting(data)
+			encoded = payment.AppendSequencedSetting(nil, readSequence, setting)
 		case payment.KindSetSettlementAccount:
 			code, account, _ := payment.DecodeSetSettlementAccount(data)
 			encoded, _ = payment.AppendSetSettlementAccount(nil, string(code), string(account))

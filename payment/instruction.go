@@ -274,7 +274,7 @@ func (instruction *Instruction) Decode(data []byte) error {
 		instruction.Sequence, version, isValid = binary.LittleEndian.Uint64(data[1:]), CancellationVersion, true
 	case kind >= KindHandOverKey && kind <= KindQueryBankCodes:
 		version, isValid = CompactVersion, isValidEnvelopeInstruction(data)
-	case kind >= KindSetAcceptance && kind <= KindSetSettlementAccount:
+	case kind >= KindSetAcceptance && kind <= KindSequencedSetting:
 		version, isValid = AcceptanceVersion, isValidAcceptanceInstruction(data)
 	case kind == KindFindDay && len(data) == 9:
 		instruction.Sequence, isValid = binary.LittleEndian.Uint64(data[1:]), true

@@ -181,7 +181,7 @@ func requireCanonicalOrMalformed(t *testing.T, data []byte) {
 		if Kind(data[0]) == sequencedStatusTag {
 			encoded, err = AppendSequencedStatus(nil, string(instruction.Account), instruction.Status, instruction.Sequence)
 		}
-	case KindSetAcceptance, KindDecision, KindRecordOutcome, KindQueryReservations, KindSetSettlementAccount:
+	case KindSetAcceptance, KindDecision, KindRecordOutcome, KindQueryReservations, KindSetSettlementAccount, KindSequencedSetting:
 		return // See FuzzAcceptanceValuesHaveOneEncoding.
 	default:
 		if errors.Is(err, ErrMalformed) {
@@ -205,6 +205,9 @@ func reencodeClearingInstruction(instruction *Instruction, data []byte) ([]byte,
 	case KindSetSettlementAccount:
 		bankCode, accountID, _ := DecodeSetSettlementAccount(data)
 		return AppendSetSettlementAccount(nil, string(bankCode), string(accountID))
+	case KindSequencedSetting:
+		readSequence, setting, _ := DecodeSequencedSetting(data)
+		return AppendSequencedSetting(nil, readSequence, setting), nil
 	case KindCommitCheckpoint:
 		return AppendCommitCheckpoint(nil, [32]byte(data[1:]), [32]byte(data[33:])), nil
 	case KindSetAcceptance:

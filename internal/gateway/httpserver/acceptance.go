@@ -63,7 +63,7 @@ func (s *Server) setAcceptance(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return newInvalidError(err)
 	}
-	if _, _, err := s.Acceptance.OrderInstruction(ctx, payment.AppendSetAcceptance(nil, mode)); err != nil {
+	if _, _, err := s.Acceptance.OrderSetting(ctx, payment.AppendSetAcceptance(nil, mode)); err != nil {
 		return convertChangeError(err)
 	}
 	writeBody(writer, http.StatusOK, &body)

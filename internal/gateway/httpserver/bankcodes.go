@@ -37,7 +37,7 @@ func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseW
 	if err := s.refuseCustomer(ctx, body.SettlementAccount, errUnknownSettlementAccount); err != nil {
 		return err
 	}
-	result, position, err := s.Acceptance.OrderInstruction(ctx, instruction)
+	result, position, err := s.Acceptance.OrderSetting(ctx, instruction)
 	if err != nil {
 		return convertChangeError(err)
 	}

@@ -47,6 +47,7 @@ func TestAcceptanceInstructionsNeedVersion5(t *testing.T) {
 		transfer, payment.AppendSetAcceptance(nil, payment.AcceptanceManual), payment.AppendDecision(nil, &payment.Decision{Transfer: transfer}),
 		payment.AppendRecordOutcome(nil, payment.Position{}), payment.AppendReadPosition(nil), payment.AppendReservationQuery(nil, payment.ReservationQuery{}),
 		requireValue(payment.AppendSetSettlementAccount(nil, "NLABNA", getGeneratedID(0))),
+		payment.AppendSequencedSetting(nil, 1, payment.AppendSetAcceptance(nil, payment.AcceptanceManual)),
 	} {
 		h.openSession(0, 1).requireReason(instruction, payment.ReasonMalformed)
 	}

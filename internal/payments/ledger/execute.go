@@ -66,11 +66,10 @@ func (ledger *Ledger) executeUnrecorded(request *application.Request, index int,
 		return ledger.executeSetStatus(request, instruction)
 	case payment.KindDecision:
 		return ledger.executeDecision(request, index)
-	case payment.KindSetAcceptance:
-		ledger.state.reservations.getMember(request.Member).mode = payment.AcceptanceMode(request.Instructions[index][1])
-		return payment.Result{}
-	case payment.KindSetSettlementAccount:
-		return payment.Result{Reason: ledger.setSettlementAccount(request.Member, request.Instructions[index])}
+	case payment.KindSetAcceptance, payment.KindSetSettlementAccount:
+		return payment.Result{Reason: ledger.applySetting(request.Member, request.Instructions[index])}
+	case payment.KindSequencedSetting:
+		return payment.Result{Reason: ledger.applySequencedSetting(&request.Context, request.Instructions[index])}
 	default:
 		return ledger.executeRead(&request.Context, request.Session, instruction)
 	}

@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// A reservationTable is encoded as the list of the members that have a mode or a reservation. Each is an
+// A reservationTable is encoded as the list of the members that have a setting or a reservation. Each is an
 // encodedReservationOwner and its reservations. A reservation is its position, amount, deadline, debtor, creditor, payee,
 // flags and transferHash and, with isDecidedFlag, the execution, day, reason and reasonCode of its outcome.
 const (
@@ -23,6 +23,7 @@ const (
 type encodedReservationOwner struct {
 	Member           uint16
 	Mode             payment.AcceptanceMode
+	SettingSequence  uint64
 	ReservationCount uint32
 }
 
@@ -31,11 +32,11 @@ func (t *reservationTable) appendEncoding(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
 	ownerCount := uint32(0)
 	for member, own := range t.members {
-		if own == nil || own.mode == payment.AcceptanceAutomatic && own.outgoing.getLength() == 0 {
+		if own == nil || own.mode == payment.AcceptanceAutomatic && own.settingSequence == 0 && own.outgoing.getLength() == 0 {
 			continue
 		}
 		ownerCount++
-		buffer = appendValue(buffer, encodedReservationOwner{uint16(member), own.mode, uint32(own.outgoing.getLength())})
+		buffer = appendValue(buffer, encodedReservationOwner{uint16(member), own.mode, own.settingSequence, uint32(own.outgoing.getLength())})
 		for position, reserved := range own.outgoing.listValues(payment.Position{}) {
 			buffer = reserved.appendEncoding(buffer, position)
 		}
@@ -110,6 +111,7 @@ func (d *stateDecoder) decodeReservations(t *reservationTable, memberCount, acco
 		d.requireBelow("payer", int(owner.Member), memberCount)
 		own := t.getMember(int(owner.Member))
 		own.mode = owner.Mode
+		own.settingSequence = owner.SettingSequence
 		own.outgoing.values = slices.Grow(own.outgoing.values, min(int(owner.ReservationCount), maxCount))
 		for range owner.ReservationCount {
 			position, decoded := d.decodeReservation()

@@ -47,9 +47,11 @@ func hashTransfer(transfer []byte) [transferHashSize]byte {
 	return [transferHashSize]byte(digest[:])
 }
 
-// memberReservations is the part of a reservationTable that concerns one member. Snapshots hold mode and outgoing.
+// memberReservations is the part of a reservationTable that concerns one member. Snapshots hold mode, settingSequence and outgoing.
 type memberReservations struct {
 	mode payment.AcceptanceMode
+	// settingSequence is the read sequence of the latest applied payment.KindSequencedSetting.
+	settingSequence uint64
 	// outgoing holds the member's own reservations.
 	outgoing positionList[reservation]
 	// decided maps the position of each decision in outgoing to that of its reservation.

@@ -125,7 +125,7 @@ func (l *sequentialLedger) executeInstruction(buffer []byte, call *ledgerCall, d
 	case instruction.Version == 5 && call.committee.Version < protocol.Version5:
 	case instruction.Kind == payment.KindTransfer || instruction.Kind == payment.KindRefusal:
 		result = l.executeTransfer(call, data)
-	case instruction.Kind >= payment.KindSetAcceptance && instruction.Kind <= payment.KindSetSettlementAccount:
+	case instruction.Kind >= payment.KindSetAcceptance && instruction.Kind <= payment.KindSequencedSetting:
 		result = l.executeAcceptanceInstruction(call, data)
 	case instruction.Kind == payment.KindAnnounceDeadlines:
 		result = payment.Result{}

@@ -17,6 +17,8 @@ type ledgerAcceptance struct {
 	// reservedAmounts is by account index, and reservationCounts by payer.
 	reservedAmounts   map[int]int64
 	reservationCounts map[int]int
+	// settingSequences is by member.
+	settingSequences map[int]uint64
 	// settlementAccounts is by bank code.
 	settlementAccounts map[string]ledgerAccount
 	// committee is that of the latest call.
@@ -37,6 +39,7 @@ func newLedgerAcceptance() ledgerAcceptance {
 	return ledgerAcceptance{
 		modes: map[int]payment.AcceptanceMode{}, reservations: map[payment.Position]*ledgerReservation{},
 		reservedAmounts: map[int]int64{}, reservationCounts: map[int]int{}, settlementAccounts: map[string]ledgerAccount{},
+		settingSequences: map[int]uint64{},
 	}
 }
 
@@ -55,8 +58,22 @@ func (l *sequentialLedger) describeAccount(account ledgerAccount) payment.Result
 	}
 }
 
+func (l *sequentialLedger) executeSequencedSetting(call *ledgerCall, data []byte) payment.Result {
+	readSequence, setting, _ := payment.DecodeSequencedSetting(data)
+	if readSequence < l.acceptance.settingSequences[call.getMember()] {
+		return payment.Result{Reason: payment.ReasonExpired}
+	}
+	result := l.executeAcceptanceInstruction(call, setting)
+	if result.Reason == payment.ReasonNone {
+		l.acceptance.settingSequences[call.getMember()] = min(readSequence, uint64(call.sequence))
+	}
+	return result
+}
+
 func (l *sequentialLedger) executeAcceptanceInstruction(call *ledgerCall, data []byte) payment.Result {
-	switch l.instruction.Kind {
+	switch payment.Kind(data[0]) {
+	case payment.KindSequencedSetting:
+		return l.executeSequencedSetting(call, data)
 	case payment.KindSetAcceptance:
 		l.acceptance.modes[call.getMember()] = payment.AcceptanceMode(data[1])
 		return payment.Result{}
