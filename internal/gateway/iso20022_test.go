@@ -138,7 +138,11 @@ func TestISO20022DecisionsAndStatusRequests(t *testing.T) {
 	const accept, reject = "<TxSts>ACCP</TxSts>", "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>"
 	first, second := findElementText(waiting[0], "MsgId"), findElementText(waiting[1], "MsgId")
 	payer.requireReport("", formatDecisionMessage(first, accept), "PDNG NARR not_reserved")
-	payee.requireReport("", formatDecisionMessage(first, accept), "a ACSC")
+	for _, other := range []string{"<OrgnlTxId>r</OrgnlTxId>", "<OrgnlTxRef><IntrBkSttlmAmt>9.00</IntrBkSttlmAmt></OrgnlTxRef>"} {
+		payee.requireError(http.MethodPost, api.ISO20022Path, formatDecisionMessage(first, other+accept), http.StatusBadRequest, api.CodeInvalidRequest, "is not that of the payment")
+	}
+	const description = "<OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId><OrgnlTxId>a</OrgnlTxId><OrgnlTxRef><IntrBkSttlmAmt>1.0</IntrBkSttlmAmt></OrgnlTxRef>"
+	payee.requireReport("", formatDecisionMessage(first, description+accept), "a ACSC")
 	payee.requireReport("", formatDecisionMessage(first, reject), "a ACSC repeated")
 	payee.requireReport("", formatDecisionMessage(second, reject), "r RJCT AC04 rejected_by_payee")
 	require.Equal(t, strings.ReplaceAll(summarizeReport(t, <-reports), " repeated", ""), "a ACSC, r RJCT AC04 rejected_by_payee")

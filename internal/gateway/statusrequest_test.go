@@ -93,3 +93,14 @@ func TestStatusRequestWithoutADateDoesNotDenyAForgottenPayment(t *testing.T) {
 	payer.requireReport("", formatStatusRequest(transactionElement, transactionElement+firstAcceptance, other+today, other+formatAcceptance()),
 		"tx PDNG NARR date, tx PDNG NARR outcome, new RJCT AG09 not_found, new RJCT AG09 not_found")
 }
+
+func TestStatusRequestThatDescribesAnotherPaymentGetsNoOutcome(t *testing.T) {
+	payer, submitted := newScriptedCluster(t).startPayer(), newPayment("tx", "1")
+	submitted.EndToEndID = "e"
+	payer.requireSettled(submitted)
+	describe := func(endToEndID, amount string) string {
+		return "<OrgnlEndToEndId>" + endToEndID + "</OrgnlEndToEndId>" + transactionElement + "<OrgnlTxRef><IntrBkSttlmAmt>" + amount + "</IntrBkSttlmAmt></OrgnlTxRef>"
+	}
+	payer.requireReport("", formatStatusRequest(describe("e", "1.00"), describe("other", "1.00"), describe("e", "9.00")),
+		"tx ACSC, tx PDNG NARR mismatch, tx PDNG NARR mismatch")
+}

@@ -21,7 +21,7 @@ type DecisionOutcome struct {
 // Decide orders the member's decisions, whose Transfer it sets, and returns the outcome of each. After an error, any of
 // them may have taken effect.
 func (s *Service) Decide(ctx context.Context, decisions []payment.Decision) ([]DecisionOutcome, error) {
-	if err := s.findTransfers(ctx, decisions); err != nil {
+	if err := s.FindTransfers(ctx, decisions); err != nil {
 		return nil, err
 	}
 	known, indexes := selectKnown(decisions)

@@ -27,12 +27,14 @@ func (s *Service) isIncomingReservation(entry *query.Entry) bool {
 	return err == nil && result.CreditorMember == int(s.config.Member)
 }
 
-// findTransfers sets the Transfer of each decision that names a reserved payment which the member may end with that verdict.
-func (s *Service) findTransfers(ctx context.Context, decisions []payment.Decision) error {
+// FindTransfers sets the Transfer of each decision that names a reserved payment which the member may end with that verdict.
+func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decision) error {
 	missing := map[protocol.Sequence][]*payment.Decision{}
 	for index := range decisions {
 		decision := &decisions[index]
-		decision.Transfer = s.transfers.getTransfer(decision.Reservation)
+		if decision.Transfer == nil {
+			decision.Transfer = s.transfers.getTransfer(decision.Reservation)
+		}
 		if sequence := protocol.Sequence(decision.Reservation.Sequence); decision.Transfer == nil && sequence > 0 {
 			missing[sequence] = append(missing[sequence], decision)
 		}
@@ -65,7 +67,7 @@ func (s *Service) findTransfers(ctx context.Context, decisions []payment.Decisio
 	return nil
 }
 
-// selectTransfer is findTransfers for one decision and the member's entries of its block.
+// selectTransfer is FindTransfers for one decision and the member's entries of its block.
 func (s *Service) selectTransfer(entries []query.Entry, decision *payment.Decision) []byte {
 	index, exists := slices.BinarySearchFunc(entries, decision.Reservation, func(entry query.Entry, position payment.Position) int {
 		return getPosition(&entry).Compare(position)

@@ -111,7 +111,7 @@ func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.P
 	for index, position := range positions {
 		releases[index] = payment.Decision{Reservation: position, Verdict: payment.VerdictRelease}
 	}
-	if err := s.findTransfers(ctx, releases); err != nil {
+	if err := s.FindTransfers(ctx, releases); err != nil {
 		return err
 	}
 	known, _ := selectKnown(releases)

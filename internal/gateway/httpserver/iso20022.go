@@ -102,14 +102,17 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	return statuses, err
 }
 
+func parseIgnoredElements(request *http.Request) []string {
+	return strings.FieldsFunc(request.URL.Query().Get(api.IgnoredElementsParameter), func(character rune) bool { return character == ',' })
+}
+
 func (s *Server) parseReaderOptions(request *http.Request) (paymentfile.Options, error) {
 	parameters := request.URL.Query()
 	timeout, timeoutError := parseInteger(parameters, api.InstantTimeoutParameter, 0, 0, uint64(payment.MaxAcceptanceTime.Milliseconds()))
 	shortensReferences, shortenError := parseBoolean(parameters, api.ShortenReferencesParameter)
 	return paymentfile.Options{
 		Member: int(s.Member), Currency: s.Currency, InstantTimeout: time.Duration(timeout) * time.Millisecond, ShortensReferences: shortensReferences,
-		IgnoredElements:    strings.FieldsFunc(parameters.Get(api.IgnoredElementsParameter), func(character rune) bool { return character == ',' }),
-		RefusesLostParties: true,
+		IgnoredElements: parseIgnoredElements(request),
 		// Before payment.CompactVersion the parties are refused like those of any request, and never dropped.
 		CarriesDetails: func() (bool, error) { return true, nil },
 	}, cmp.Or(timeoutError, shortenError)
@@ -130,7 +133,7 @@ func (s *Server) readPaymentMessages(ctx context.Context, body []byte, options p
 				return api.ErrBatchTooLarge
 			}
 			statuses = append(statuses, transactionStatus{reported: next})
-			return next.IDError
+			return next.RepeatOnlyError
 		})
 	}
 	err = readPayments()
@@ -172,11 +175,15 @@ func (s *Server) verifyCaller(ctx context.Context, x *exchange) error {
 }
 
 func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
-	decisions, err := iso20022.ReadDecisions(bytes.NewReader(x.body), s.Committee.ClusterID)
+	stated, err := iso20022.ReadDecisions(bytes.NewReader(x.body), s.Committee.ClusterID, parseIgnoredElements(x.request))
 	if err != nil {
 		return nil, newMessageError(err)
 	}
 	if err := s.verifyCaller(ctx, x); err != nil {
+		return nil, err
+	}
+	decisions, err := s.resolveDecisions(ctx, stated)
+	if err != nil {
 		return nil, err
 	}
 	results, err := s.Acceptance.Decide(ctx, decisions)
@@ -194,6 +201,27 @@ func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]tra
 		statuses[index].setIdentifiers(instruction.CopyTransfer())
 	}
 	return statuses, nil
+}
+
+// resolveDecisions refuses a status that describes another payment than the one at its position.
+func (s *Server) resolveDecisions(ctx context.Context, stated []iso20022.Decision) ([]payment.Decision, error) {
+	decisions := make([]payment.Decision, len(stated))
+	for index := range stated {
+		decisions[index] = stated[index].Decision
+	}
+	if err := s.Acceptance.FindTransfers(ctx, decisions); err != nil {
+		return nil, convertChangeError(err)
+	}
+	var reserved payment.Instruction
+	for index := range decisions {
+		if reserved.Decode(decisions[index].Transfer) != nil {
+			continue
+		}
+		if err := stated[index].CheckTransfer(new(reserved.CopyTransfer()), s.Currency); err != nil {
+			return nil, newMessageError(err)
+		}
+	}
+	return decisions, nil
 }
 
 // setIdentifiers reports the identifiers with which transfer was saved.

@@ -15,7 +15,7 @@ import (
 )
 
 func (s *Server) executeStatusRequestMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
-	requests, err := iso20022.ReadStatusRequests(bytes.NewReader(x.body))
+	requests, err := iso20022.ReadStatusRequests(bytes.NewReader(x.body), s.Committee.ClusterID)
 	if err != nil {
 		return nil, newMessageError(err)
 	}
@@ -53,6 +53,10 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 		status.outcome, err = s.explainAbsence(ctx, request)
 	default:
 		transfer := dispatch.DecodeTransfer(matches.Records[0])
+		status.outcome.Mismatch = request.Description.FindMismatch(&transfer, s.Currency)
+		if status.outcome.Mismatch != "" {
+			break
+		}
 		outcome := newOutcome(transfer.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: matches.Records[0]})
 		status.outcome = iso20022.NewOutcome(&outcome)
 		status.setIdentifiers(transfer)

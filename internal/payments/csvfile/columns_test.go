@@ -65,11 +65,11 @@ func TestPaymentsDoNotRetainIgnoredText(t *testing.T) {
 func TestIDIsTrimmedAndNeverRewrittenOtherwise(t *testing.T) {
 	padded := readOnlyPayment(t, paymentHeader+"\"inv-1  \",a,b,1,\n")
 	require.Equal(t, padded.ID, "inv-1")
-	require.NoError(t, padded.IDError)
+	require.NoError(t, padded.RepeatOnlyError)
 	for _, paymentID := range []string{"NULL", "#N/A", "inv-1\u200b", "Mu\u0308ller", `="0042"`} {
 		row := readOnlyPayment(t, paymentHeader+formatRow(t, paymentID, "a", "b", "1"))
 		require.Equal(t, row.ID, paymentID)
-		requireErrorPrefix(t, row.IDError, fmt.Sprintf("line 2: id %+q", paymentID))
+		requireErrorPrefix(t, row.RepeatOnlyError, fmt.Sprintf("line 2: id %+q", paymentID))
 	}
 }
 

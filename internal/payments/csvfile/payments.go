@@ -103,7 +103,7 @@ func ReadPayments(input io.Reader, options paymentfile.Options, visit func(payme
 		return visit(paymentfile.Payment{
 			Transfer:          transfer,
 			Line:              r.line,
-			IDError:           paymentfile.CheckNewID(transfer.ID, r.line, "id"),
+			RepeatOnlyError:   paymentfile.CheckNewID(transfer.ID, r.line, "id"),
 			MisreadID:         r.misreadID,
 			HasVersion3Member: hasVersion3Heading && transfer.HasCreditorMember,
 		})

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/xml"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -78,14 +77,10 @@ type namedMember struct {
 // elementChecker passes a document to a pacsReader, and refuses whatever that would drop although it could change a
 // payment. It hides the elements in ignoredNames.
 type elementChecker struct {
-	reader       *pacsReader
-	envelope     *envelopeChecker
-	member       int
-	ignoredNames []string
-	// refusesLostParties is paymentfile.Options.RefusesLostParties.
-	refusesLostParties bool
-	// ignoredDepth is the length of the path of the open ignored element, or zero.
-	ignoredDepth int
+	elementFilter
+	reader   *pacsReader
+	envelope *envelopeChecker
+	member   int
 	// nodes holds the open message and its open elements.
 	nodes []*elementNode
 	// clearingSystem and memberID belong to the open ClrSysMmbId.
@@ -96,15 +91,17 @@ type elementChecker struct {
 	receivers []namedMember
 	// debtorError is set while the open return names another member as its debtor, and no member as DbtrAgt.
 	debtorError error
+	// lostPartyError names the first element of the open transaction that satisfies isLostPartyElement.
+	lostPartyError error
 }
 
 // newElementChecker also makes reader pass each payment to the checker first.
 func newElementChecker(reader *pacsReader, options paymentfile.Options) *elementChecker {
-	c := &elementChecker{reader: reader, envelope: newEnvelopeChecker(&reader.dates), member: options.Member, ignoredNames: options.IgnoredElements}
-	c.refusesLostParties = options.RefusesLostParties
+	c := &elementChecker{reader: reader, envelope: newEnvelopeChecker(&reader.dates), member: options.Member}
+	c.ignoredNames = options.IgnoredElements
 	visit := reader.visit
 	reader.visit = func(completed paymentfile.Payment) error {
-		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed)); err != nil {
+		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed), c.markLostParty(&completed)); err != nil {
 			return err
 		}
 		c.identifiedAccounts, c.receivers = c.identifiedAccounts[:0], slices.DeleteFunc(c.receivers, func(agent namedMember) bool { return !agent.isInGroup })
@@ -115,14 +112,7 @@ func newElementChecker(reader *pacsReader, options paymentfile.Options) *element
 
 func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line int) error {
 	name := path[len(path)-1]
-	if c.ignoredDepth > 0 {
-		return nil
-	}
-	if c.isIgnored(path) {
-		c.ignoredDepth = len(path)
-		if c.reader.messageDepth == 0 {
-			c.envelope.skipElement(path)
-		}
+	if c.skipStart(path, c.envelope, c.reader.messageDepth) {
 		return nil
 	}
 	if err := c.reader.startElement(path, attributes, line); err != nil {
@@ -145,9 +135,9 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		if node == nil {
 			return c.newRefusal(path, line, unsupportedProblem)
 		}
-		if relativePath := path[c.reader.messageDepth:]; c.refusesLostParties && isLostPartyElement(relativePath) {
+		if relativePath := path[c.reader.messageDepth:]; c.lostPartyError == nil && isLostPartyElement(relativePath) {
 			lostName := strings.Join(relativePath[1:], "/")
-			return paymentfile.NewError(line, lostName, "would not reach the payee; to pay without it, pass --ignore-element %s", lostName)
+			c.lostPartyError = paymentfile.NewError(line, lostName, "would not reach the payee; to pay without it, pass --ignore-element %s", lostName)
 		}
 		c.nodes = append(c.nodes, node)
 		isDescriptive = node.isDescriptive
@@ -161,27 +151,6 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		return nil
 	}
 	return c.checkAttributes(name, attributes, line)
-}
-
-func (c *elementChecker) isIgnored(path []string) bool {
-	name := getAncestor(path, 0)
-	return len(c.ignoredNames) > 0 && (slices.Contains(c.ignoredNames, name) || slices.Contains(c.ignoredNames, getAncestor(path, 1)+"/"+name))
-}
-
-// knownAttributes are read, or describe only the markup.
-var knownAttributes = strings.Fields("Ccy xmlns schemaLocation noNamespaceSchemaLocation lang space version Version Id id encodingStyle")
-
-// checkAttributes refuses an unknown attribute, unless ignoredNames holds its name after "@".
-func (c *elementChecker) checkAttributes(elementName string, attributes []xml.Attr, line int) error {
-	for _, attribute := range attributes {
-		if attribute.Name.Space == "xmlns" || attribute.Name.Space == "xsi" || slices.Contains(knownAttributes, attribute.Name.Local) {
-			continue
-		}
-		if name := fmt.Sprintf("@%.*s", maxXMLNameSize, attribute.Name.Local); !slices.Contains(c.ignoredNames, name) {
-			return newRefusal([]string{elementName, name}, line, unsupportedProblem)
-		}
-	}
-	return nil
 }
 
 func (c *elementChecker) checkText(path []string, text []byte, line int) error {
@@ -207,10 +176,7 @@ func (c *elementChecker) newRefusal(path []string, line int, problem string) err
 }
 
 func (c *elementChecker) endElement(path []string, text []byte, line int) error {
-	if c.ignoredDepth > 0 {
-		if c.ignoredDepth == len(path) {
-			c.ignoredDepth = 0
-		}
+	if c.skipEnd(path) {
 		return nil
 	}
 	if err := c.checkValue(path, bytes.TrimSpace(text), line); err != nil {

@@ -41,8 +41,8 @@ var (
 	countedLayouts = map[string][]*messageLayout{
 		"NumCTBlk":    {&transferLayout},
 		"NumRFRBlk":   {&returnLayout},
-		"NbOfDocs":    {&transferLayout, &returnLayout},
-		"TtlNbOfDocs": {&transferLayout, &returnLayout},
+		"NbOfDocs":    {&transferLayout, &returnLayout, &statusReportLayout},
+		"TtlNbOfDocs": {&transferLayout, &returnLayout, &statusReportLayout},
 	}
 )
 

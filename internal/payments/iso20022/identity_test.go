@@ -109,9 +109,9 @@ func TestUncleanIDNamesItsElement(t *testing.T) {
 	} {
 		payments, err := collectPayments(text, euroOptions)
 		require.NoError(t, err)
-		requireErrorPrefix(t, payments[len(payments)-1].IDError, expected)
+		requireErrorPrefix(t, payments[len(payments)-1].RepeatOnlyError, expected)
 	}
 	padded := readOnlyPayment(t, editMessage("tx-1", " tx-1\u00a0"))
 	require.Equal(t, padded.ID, "tx-1")
-	require.NoError(t, padded.IDError)
+	require.NoError(t, padded.RepeatOnlyError)
 }

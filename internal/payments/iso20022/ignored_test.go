@@ -47,7 +47,7 @@ func TestXMLThatSaysMoreThanIsReadIsRefused(t *testing.T) {
 func TestDescriptiveElementsLeaveThePaymentUnchanged(t *testing.T) {
 	expected := readOnlyPayment(t, addToTransaction(formatAgent("CdtrAgt", "2")))
 	text := editMessage("</GrpHdr>", "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>"+formatAgent("InstgAgt", "0")+formatAgent("InstdAgt", "2")+"</GrpHdr>",
-		"</CdtrAcct>", "<Ccy>EUR</Ccy></CdtrAcct><ChrgBr>SLEV</ChrgBr><UltmtCdtr><Nm>x</Nm></UltmtCdtr>"+formatAgent("CdtrAgt", "2")+
+		"</CdtrAcct>", "<Ccy>EUR</Ccy></CdtrAcct><ChrgBr>SLEV</ChrgBr><PrvsInstgAgt1><FinInstnId><Nm>x</Nm></FinInstnId></PrvsInstgAgt1>"+formatAgent("CdtrAgt", "2")+
 			"<DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>111111111</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt>")
 	require.Equal(t, readOnlyPayment(t, "<Envelope><AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>"+text+"</Envelope>"), expected)
 }

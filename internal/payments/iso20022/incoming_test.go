@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/isoschema"
 	"mirova.example/viewsync/internal/testing/require"
@@ -88,17 +89,23 @@ func TestInstantPaymentWithADeadlineRequiresAcceptance(t *testing.T) {
 	requireErrorPrefix(t, err, `line 2: AccptncDtTm is ""`)
 }
 
-func TestLostPartyDataIsRefusedOnRequest(t *testing.T) {
-	options := euroOptions
-	options.RefusesLostParties = true
+func TestNewPaymentWithLostPartyDataIsRefusedByName(t *testing.T) {
 	message := addToTransaction("<UltmtDbtr><Nm>n</Nm></UltmtDbtr><Cdtr><Nm>n</Nm><CtctDtls/></Cdtr>")
-	readOnlyPayment(t, message)
+	message = strings.Replace(message, "<Dbtr>", "<Dbtr><Id><OrgId><Othr><Id>party</Id></Othr></OrgId></Id>", 1)
+	options := euroOptions
+	readFirstPayment := func(carriesDetails bool) paymentfile.Payment {
+		options.CarriesDetails = func() (bool, error) { return carriesDetails, nil }
+		payments, err := collectPayments(message, options)
+		require.NoError(t, err)
+		return payments[0]
+	}
+	beforeVersion5 := readFirstPayment(false)
+	require.NoError(t, beforeVersion5.RepeatOnlyError)
+	require.Equal(t, beforeVersion5.HasOmittedDetails, true)
 	for _, expected := range []string{"line 5: Dbtr/Id", "line 7: UltmtDbtr", "line 7: Cdtr/CtctDtls"} {
 		name := strings.Fields(expected)[2]
-		_, err := collectPayments(message, options)
-		requireErrorPrefix(t, err, expected+" would not reach the payee; to pay without it, pass --ignore-element "+name)
+		requireErrorPrefix(t, readFirstPayment(true).RepeatOnlyError, expected+" would not reach the payee; to pay without it, pass --ignore-element "+name)
 		options.IgnoredElements = append(options.IgnoredElements, name)
 	}
-	_, err := collectPayments(message, options)
-	require.NoError(t, err)
+	require.NoError(t, readFirstPayment(true).RepeatOnlyError)
 }

@@ -19,7 +19,7 @@ const sampleUETR = "0b7c1d52-9f0e-4a63-8d11-52c3e7a4f900"
 const sampleTransaction = `<CdtTrfTxInf>
 <PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>tx-1</TxId></PmtId>
 <IntrBkSttlmAmt Ccy="EUR">12.500</IntrBkSttlmAmt><InstdAmt Ccy="USD">14</InstdAmt>
-<Dbtr><Id><OrgId><Othr><Id>party</Id></Othr></OrgId></Id></Dbtr><DbtrAcct><Id><IBAN>` + sampleIBAN + `</IBAN></Id></DbtrAcct>
+<Dbtr></Dbtr><PrvsInstgAgt1Acct><Id><Othr><Id>agent</Id></Othr></Id></PrvsInstgAgt1Acct><DbtrAcct><Id><IBAN>` + sampleIBAN + `</IBAN></Id></DbtrAcct>
 <CdtrAcct><Id><Othr><Id>bob</Id></Othr></Id></CdtrAcct>
 <RmtInf><Ustrd>März &amp;<!-- comment -->
   April</Ustrd><Ustrd><![CDATA[<rent>]]></Ustrd></RmtInf>

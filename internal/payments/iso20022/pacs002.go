@@ -29,6 +29,8 @@ const (
 	shortenedInformation   = "shortened: the creditor received only the beginning of the remittance information"
 	unknownInformation     = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
 	ambiguousInformation   = "ambiguous: several payments have this OrgnlTxId; state OrgnlUETR, or a payment ID in OrgnlTxId"
+	mismatchInformation    = "mismatch: the payment with this identifier has another "
+	absentInformation      = api.CodeNotFound + ": this member has sent no such payment"
 	missingDateInformation = "date missing: not found in the duplicate window; state OrgnlTxRef/IntrBkSttlmDt or AccptncDtTm"
 )
 
@@ -150,6 +152,8 @@ type Outcome struct {
 	IsPending, IsAbsent bool
 	// IsAmbiguous means that a status request names several payments, and NeedsDate that it may name a forgotten one.
 	IsAmbiguous, NeedsDate bool
+	// Mismatch is the result of Description.FindMismatch for a status request.
+	Mismatch string
 	// Sequence is zero if the payment has no position.
 	Sequence uint64
 	Index    uint32
@@ -177,9 +181,11 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 		status.Status = "PDNG"
 	case outcome.IsAbsent:
 		status.Status = "RJCT"
-		status.Reasons = []statusReason{{Reason: &reasonCode{Code: neverReceivedCode}, Information: api.CodeNotFound}}
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: neverReceivedCode}, Information: absentInformation}}
 	case outcome.IsAmbiguous:
 		status.setUnknown(ambiguousInformation)
+	case outcome.Mismatch != "":
+		status.setUnknown(mismatchInformation + outcome.Mismatch)
 	case outcome.NeedsDate:
 		status.setUnknown(missingDateInformation)
 	case outcome.Reason == payment.ReasonNotReserved:

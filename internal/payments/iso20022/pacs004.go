@@ -95,7 +95,7 @@ func (r *pacsReader) newReturn() (paymentfile.Payment, error) {
 		},
 	}
 	// A derived ID inherits the defects of its MsgId: NONREF/1 is the ID of many returns.
-	row.IDError = paymentfile.CheckNewID(shortenText(source.text, payment.MaxPaymentIDLength), source.line, source.name)
+	row.RepeatOnlyError = paymentfile.CheckNewID(shortenText(source.text, payment.MaxPaymentIDLength), source.line, source.name)
 	r.documents.setMisreadIDs(&row, source.markup, deriveID)
 	return row, err
 }

@@ -313,7 +313,7 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 		UETR:          r.fields[uetrField].text,
 	}}
 	row.HasOmittedDetails = hasOmittedDetails
-	row.IDError = paymentfile.CheckNewID(id.text, id.line, id.name)
+	row.RepeatOnlyError = paymentfile.CheckNewID(id.text, id.line, id.name)
 	r.documents.setMisreadIDs(&row, id.markup, func(text string) string { return text })
 	return row, nil
 }

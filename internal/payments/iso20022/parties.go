@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -75,4 +76,20 @@ func (r *pacsReader) readDetails(transfer *payment.Transfer) (areOmitted bool, _
 	}
 	field := r.details[slices.Index(payment.DetailNames[:], cause.Field)]
 	return false, newRefusal(strings.Split(field.name, "/"), field.line, cause.Problem)
+}
+
+// markLostParty lets completed only repeat a saved payment if its payee would miss an element although the cluster carries details.
+func (c *elementChecker) markLostParty(completed *paymentfile.Payment) error {
+	refusal := c.lostPartyError
+	if refusal == nil {
+		return nil
+	}
+	c.lostPartyError = nil
+	carriesDetails, err := c.reader.carriesDetails()
+	if carriesDetails {
+		completed.RepeatOnlyError = cmp.Or(completed.RepeatOnlyError, refusal)
+	} else {
+		completed.HasOmittedDetails = true
+	}
+	return err
 }

@@ -12,7 +12,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -42,6 +41,8 @@ var (
 		element: "FIToFIPmtStsRpt", groupElement: "OrgnlGrpInfAndSts", transactionElement: "TxInfAndSts", maxCount: api.MaxDecisions,
 		fieldNames: map[string]string{
 			"OrgnlMsgId": "OrgnlMsgId", "OrgnlGrpInf/OrgnlMsgId": "OrgnlMsgId", "GrpSts": "GrpSts", "TxSts": "TxSts", "StsRsnInf/Rsn/Cd": "Cd",
+			"StsRsnInf/Rsn/Prtry": "Prtry", "OrgnlTxId": "OrgnlTxId", "OrgnlUETR": "OrgnlUETR", "OrgnlEndToEndId": "OrgnlEndToEndId",
+			"OrgnlTxRef/IntrBkSttlmAmt": "IntrBkSttlmAmt",
 		},
 	}
 	statusRequestLayout = referenceLayout{
@@ -49,6 +50,7 @@ var (
 		fieldNames: map[string]string{
 			"OrgnlMsgId": "OrgnlMsgId", "OrgnlGrpInf/OrgnlMsgId": "OrgnlMsgId", "OrgnlMsgNmId": "OrgnlMsgNmId", "OrgnlGrpInf/OrgnlMsgNmId": "OrgnlMsgNmId",
 			"OrgnlTxId": "OrgnlTxId", "OrgnlUETR": "OrgnlUETR", "OrgnlTxRef/IntrBkSttlmDt": "IntrBkSttlmDt", "AccptncDtTm": "AccptncDtTm",
+			"OrgnlEndToEndId": "OrgnlEndToEndId", "OrgnlTxRef/IntrBkSttlmAmt": "IntrBkSttlmAmt",
 		},
 	}
 )
@@ -90,7 +92,7 @@ type reference struct {
 	fields map[string]string
 }
 
-// referenceReader reads one message. No element that it skips can move money.
+// referenceReader reads one message. See decisionChecker for the elements that it skips.
 type referenceReader struct {
 	layout *referenceLayout
 	// messageDepth is the length of the path of the open message, or zero.
@@ -137,7 +139,7 @@ func (r *referenceReader) endElement(path []string, text []byte, line int) error
 	name, isRead := r.layout.fieldNames[strings.Join(path[r.messageDepth+1:], "/")]
 	_, isRepeated := r.current[name]
 	switch {
-	case !isRead || isRepeated && name == "Cd": // A rejection keeps its first reason.
+	case !isRead || isRepeated && (name == "Cd" || name == "Prtry"): // A rejection keeps its first reason.
 	case isRepeated:
 		return paymentfile.NewError(line, name, "is repeated")
 	case len(text) > maxFieldSize:
@@ -150,10 +152,10 @@ func (r *referenceReader) endElement(path []string, text []byte, line int) error
 
 func (*referenceReader) checkText([]string, []byte, int) error { return nil }
 
-// readReferences returns at least one reference.
-func readReferences(input io.Reader, layout *referenceLayout) ([]reference, error) {
-	reader := &referenceReader{layout: layout}
-	if err := walkXML(newDocumentReader(paymentfile.NewTextReader(input)), reader); err != nil {
+// readReferences returns at least one reference. visitor is reader, or passes the elements to it.
+func readReferences(input io.Reader, reader *referenceReader, visitor xmlVisitor) ([]reference, error) {
+	layout := reader.layout
+	if err := walkXML(newDocumentReader(paymentfile.NewTextReader(input)), visitor); err != nil {
 		return nil, err
 	}
 	switch {
@@ -178,114 +180,30 @@ func readReferences(input io.Reader, layout *referenceLayout) ([]reference, erro
 	return reader.transactions, nil
 }
 
-// acceptingStatuses are the codes with which the payee's bank accepts a payment in one scheme or another.
-var acceptingStatuses = strings.Fields("ACCP ACTC ACSP ACWP ACSC ACCC")
+// Description holds what a status or a status request says about its payment. An empty field says nothing.
+type Description struct{ TransactionID, UETR, EndToEndID, Amount string }
 
-// ReadDecisions reads a pacs.002 whose statuses name documents of FormatIncoming. An error in the content is a *paymentfile.Error.
-func ReadDecisions(input io.Reader, clusterID protocol.Hash) ([]payment.Decision, error) {
-	references, err := readReferences(input, &decisionLayout)
-	if err != nil {
-		return nil, err
-	}
-	decisions := make([]payment.Decision, len(references))
-	for index := range references {
-		decisions[index], err = references[index].parseDecision(clusterID)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return decisions, nil
+func (r *reference) getDescription() Description {
+	return Description{TransactionID: r.fields["OrgnlTxId"], UETR: r.fields["OrgnlUETR"], EndToEndID: r.fields["OrgnlEndToEndId"], Amount: r.fields["IntrBkSttlmAmt"]}
 }
 
-func (r *reference) parseDecision(clusterID protocol.Hash) (payment.Decision, error) {
-	messageID := r.fields["OrgnlMsgId"]
-	positionText, hasPrefix := strings.CutPrefix(messageID, getMessageIDPrefix(clusterID))
-	position, err := api.ParsePosition(positionText)
-	if !hasPrefix || err != nil || position.Sequence == 0 {
-		return payment.Decision{}, paymentfile.NewError(r.line, "OrgnlMsgId", "is %.40q, expected the MsgId of a pacs.008 from this cluster's stream", messageID)
+// FindMismatch returns the name of an element that contradicts transfer, or an empty string.
+func (d *Description) FindMismatch(transfer *payment.Transfer, currency payment.Currency) string {
+	contradicts := func(stated, saved string) bool {
+		isStated := stated != "" && !strings.EqualFold(stated, placeholderID)
+		// XML cannot hold every text, and its readers change white space.
+		return isStated && saved != "" && IsXMLText(saved) && !slices.Equal(strings.Fields(stated), strings.Fields(saved))
 	}
-	groupStatus := r.fields["GrpSts"]
-	status := cmp.Or(r.fields["TxSts"], groupStatus)
-	isAccepted := slices.Contains(acceptingStatuses, status)
+	amount, amountError := currency.ParseAmount(strings.TrimPrefix(d.Amount, "+"))
 	switch {
-	case !isAccepted && status != "RJCT":
-		return payment.Decision{}, paymentfile.NewError(r.line, "TxSts", "is %.40q, expected RJCT or one of %s", status, strings.Join(acceptingStatuses, ", "))
-	case groupStatus != "" && slices.Contains(acceptingStatuses, groupStatus) != isAccepted:
-		return payment.Decision{}, paymentfile.NewError(r.line, "TxSts", "is %s, but GrpSts is %.40q", status, groupStatus)
+	case contradicts(d.TransactionID, transfer.ID) && contradicts(d.TransactionID, cmp.Or(transfer.TransactionID, transfer.ID)):
+		return "OrgnlTxId"
+	case contradicts(strings.ToLower(d.UETR), transfer.UETR):
+		return "OrgnlUETR"
+	case contradicts(d.EndToEndID, transfer.EndToEndID):
+		return "OrgnlEndToEndId"
+	case d.Amount != "" && (amountError != nil || amount != transfer.Amount):
+		return "OrgnlTxRef/IntrBkSttlmAmt"
 	}
-	decision := api.NewDecision(position, isAccepted, "")
-	if !isAccepted {
-		decision.Reason = r.fields["Cd"]
-	}
-	parsed, err := decision.Parse()
-	if err != nil {
-		return parsed, paymentfile.NewError(r.line, "StsRsnInf/Rsn/Cd", "is invalid: %v", err)
-	}
-	return parsed, nil
-}
-
-// StatusRequest asks for the outcome of one of the member's payments.
-type StatusRequest struct {
-	// TransactionID, UETR in lower case, or both are set.
-	TransactionID, UETR string
-	// EarliestDay is a business day before which the payment has not executed, or 0 if the request implies none.
-	EarliestDay payment.Date
-	// Original has the identifiers that the request states.
-	Original paymentfile.OriginalIDs
-}
-
-// ReadStatusRequests reads a pacs.028. An error in the content is a *paymentfile.Error.
-func ReadStatusRequests(input io.Reader) ([]StatusRequest, error) {
-	references, err := readReferences(input, &statusRequestLayout)
-	if err != nil {
-		return nil, err
-	}
-	requests := make([]StatusRequest, len(references))
-	for index := range references {
-		requests[index], err = references[index].parseStatusRequest()
-		if err != nil {
-			return nil, err
-		}
-	}
-	return requests, nil
-}
-
-// parseStatusRequest needs TxId or UETR. The payment may exist although no payment has another of its identifiers as its ID.
-func (r *reference) parseStatusRequest() (request StatusRequest, err error) {
-	original := paymentfile.OriginalIDs{TransactionID: r.fields["OrgnlTxId"], UETR: r.fields["OrgnlUETR"]}
-	if name := r.fields["OrgnlMsgNmId"]; name != "" && IsISOIdentifier(name) {
-		original.MessageID = r.fields["OrgnlMsgId"]
-		original.MessageName = name
-	}
-	request.Original = original
-	if paymentID := original.TransactionID; paymentID != "" && !strings.EqualFold(paymentID, placeholderID) {
-		if err := paymentfile.CheckNewID(paymentID, r.line, "OrgnlTxId"); err != nil {
-			return request, err
-		}
-		request.TransactionID = paymentID
-	}
-	if uetr := strings.ToLower(original.UETR); uetr != "" {
-		if payment.ValidateUETR(uetr) != nil {
-			return request, paymentfile.NewError(r.line, "OrgnlUETR", "is %.40q, expected a UUID", original.UETR)
-		}
-		request.UETR = uetr
-	}
-	if request.TransactionID == "" && request.UETR == "" {
-		return request, paymentfile.NewError(r.line, "OrgnlTxId", "is missing, and so is OrgnlUETR")
-	}
-	request.EarliestDay, err = r.parseEarliestDay()
-	return request, err
-}
-
-// acceptanceDayMargin bounds the number of days by which a business day precedes the date of the same instant in any time zone.
-const acceptanceDayMargin = 2
-
-func (r *reference) parseEarliestDay() (payment.Date, error) {
-	date, err := parseOriginalDate(xmlField{name: "OrgnlTxRef/IntrBkSttlmDt", text: r.fields["IntrBkSttlmDt"], line: r.line})
-	if date != 0 || err != nil {
-		return date, err
-	}
-	dateText, _, _ := strings.Cut(r.fields["AccptncDtTm"], "T")
-	date, err = parseOriginalDate(xmlField{name: "AccptncDtTm", text: dateText, line: r.line})
-	return max(date, acceptanceDayMargin) - acceptanceDayMargin, err
+	return ""
 }

@@ -47,7 +47,7 @@ func FormatTime(value time.Time) string {
 // NormalizeSpaces trims text, and replaces each run of white space in it with one space.
 func NormalizeSpaces(text string) string { return strings.Join(strings.Fields(text), " ") }
 
-// CheckNewID returns the Payment.IDError of the value of field.
+// CheckNewID returns the Payment.RepeatOnlyError of the value of field.
 func CheckNewID(paymentID string, line int, field string) error {
 	if fieldError, isInvalid := errors.AsType[*payment.FieldError](payment.ValidateNewPaymentID(paymentID)); isInvalid {
 		return NewError(line, field, "%+q %s", paymentID, fieldError.Problem)

@@ -49,9 +49,9 @@ type Payment struct {
 	Return *payment.Return
 	// Line is the line at which the payment begins.
 	Line int
-	// IDError is an *Error if ID fails payment.ValidateNewPaymentID. The payment may then be sent only as a repeat
-	// of one that is saved under exactly that ID.
-	IDError error
+	// RepeatOnlyError is an *Error if ID fails payment.ValidateNewPaymentID, or if the payee would not get an element that describes
+	// a customer. The payment may then be sent only as a repeat of one that is saved under exactly that ID.
+	RepeatOnlyError error
 	// ExportedPosition is set for a row of an export, which may have any purpose. A return then lacks its original.
 	ExportedPosition api.Position
 	// Original is zero for a payment from a CSV file.
@@ -101,8 +101,6 @@ type Options struct {
 	DecimalSeparator byte
 	// ShortensReferences accepts remittance text above payment.MaxReferenceLength, of which the payee gets only a part.
 	ShortensReferences bool
-	// RefusesLostParties refuses what a pacs.008 says about a customer beside its name and address, which the payee would not get.
-	RefusesLostParties bool
 	// InstantTimeout, unless it is 0, gives an instant payment of pacs.008 without XpryDtTm a deadline that long after AccptncDtTm.
 	InstantTimeout time.Duration
 	// ExpectedCount and ExpectedSum are nil, or the number of payments and the sum of their amounts in minor units,

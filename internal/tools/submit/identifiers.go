@@ -15,16 +15,16 @@ import (
 )
 
 // checkIDs looks up the selected IDs of file that an earlier release may have saved in another way, before anything
-// is sent. It refuses a new ID that fails payment.ValidateNewPaymentID, and a payment that is saved under a misread ID.
+// is sent. It refuses a new payment that has a RepeatOnlyError, and a payment that is saved under a misread ID.
 func (s *sender) checkIDs(ctx context.Context, file *File, isSelected func(paymentID string) bool) error {
 	// The programs that misread IDs cannot open the file of a cluster that began with version 4.
 	mayBeMisread := file.hasMisreadID && s.epochs.GetCommittee(0).Version < protocol.Version4
-	if !mayBeMisread && !file.hasIDError {
+	if !mayBeMisread && !file.hasRepeatOnlyError {
 		return nil
 	}
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentLookups)
-	isFirstIDError := true
+	isFirstError := true
 	err := file.readPayments(func(row paymentfile.Payment) error {
 		if !isSelected(row.ID) {
 			return nil
@@ -32,12 +32,12 @@ func (s *sender) checkIDs(ctx context.Context, file *File, isSelected func(payme
 		if mayBeMisread && hasMisreadID(&row) {
 			lookups.Go(func() error { return s.checkMisreadIDs(ctx, &row) })
 		}
-		if row.IDError != nil && isFirstIDError {
+		if row.RepeatOnlyError != nil && isFirstError {
 			// In a new file every lookup fails, and the error must name the first line.
-			isFirstIDError = false
+			isFirstError = false
 			return s.requireSavedID(ctx, &row)
 		}
-		if row.IDError != nil {
+		if row.RepeatOnlyError != nil {
 			lookups.Go(func() error { return s.requireSavedID(ctx, &row) })
 		}
 		return context.Cause(ctx)
@@ -45,14 +45,14 @@ func (s *sender) checkIDs(ctx context.Context, file *File, isSelected func(payme
 	return cmp.Or(lookups.Wait(), err)
 }
 
-// requireSavedID returns row.IDError unless a payment is saved under exactly the ID of row.
+// requireSavedID returns row.RepeatOnlyError unless a payment is saved under exactly the ID of row.
 func (s *sender) requireSavedID(ctx context.Context, row *paymentfile.Payment) error {
 	saved, err := s.findPayment(ctx, row.ID)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w; it may only repeat a saved payment, and its lookup failed: %w", row.IDError, err)
+		return fmt.Errorf("%w; it may only repeat a saved payment, and its lookup failed: %w", row.RepeatOnlyError, err)
 	case saved == nil:
-		return row.IDError
+		return row.RepeatOnlyError
 	}
 	return nil
 }

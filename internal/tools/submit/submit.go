@@ -34,10 +34,10 @@ type File struct {
 	input   io.ReadSeeker
 	options paymentfile.Options
 	// blockHashes identifies the validated bytes.
-	blockHashes  [][sha256.Size]byte
-	isXML        bool
-	hasMisreadID bool
-	hasIDError   bool
+	blockHashes        [][sha256.Size]byte
+	isXML              bool
+	hasMisreadID       bool
+	hasRepeatOnlyError bool
 }
 
 // Validate reads all of input. An error in the content is a *paymentfile.Error.
@@ -61,7 +61,7 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 		}
 		file.PaymentCount++
 		file.hasMisreadID = file.hasMisreadID || hasMisreadID(&next)
-		file.hasIDError = file.hasIDError || next.IDError != nil
+		file.hasRepeatOnlyError = file.hasRepeatOnlyError || next.RepeatOnlyError != nil
 		sum.Add(&sum, amount.SetInt64(next.Amount))
 		return context.Cause(ctx)
 	})

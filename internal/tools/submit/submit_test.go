@@ -193,6 +193,21 @@ func TestUncleanIDIsSentOnlyIfItIsSavedInThatSpelling(t *testing.T) {
 	require.Equal(t, len(outcomes), 2)
 }
 
+func TestPaymentWithAnUltimateDebtorIsSentOnlyAsARepeat(t *testing.T) {
+	options := euroOptions
+	options.CarriesDetails = func() (bool, error) { return true, nil }
+	document := strings.Replace(formatDocument("UTF-8", "p"), "<DbtrAcct>", "<UltmtDbtr><Nm>n</Nm></UltmtDbtr><DbtrAcct>", 1)
+	file, err := Validate(t.Context(), strings.NewReader(document), options)
+	require.NoError(t, err)
+	settle := func(api.Payment) api.Result { return api.Result{Status: payment.StatusSettled} }
+	outcomes, err := sendToMock(t, file, protocol.Version4, "", settle)
+	require.ErrorContains(t, err, "UltmtDbtr would not reach the payee; to pay without it, pass --ignore-element UltmtDbtr; nothing was sent")
+	require.Equal(t, len(outcomes), 0)
+	outcomes, err = sendToMock(t, file, protocol.Version4, formatSavedPayment("p"), settle)
+	require.NoError(t, err)
+	require.Equal(t, len(outcomes), 1)
+}
+
 func TestFileMustHaveItsExpectedTotals(t *testing.T) {
 	const header, maxAmount = "id,debtor,creditor,amount,note\n", "92233720368547758.07"
 	options := euroOptions
