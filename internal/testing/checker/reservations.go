@@ -65,7 +65,7 @@ func (l *sequentialLedger) executeSequencedSetting(call *ledgerCall, data []byte
 	}
 	result := l.executeAcceptanceInstruction(call, setting)
 	if result.Reason == payment.ReasonNone {
-		l.acceptance.settingSequences[call.getMember()] = min(readSequence, uint64(call.sequence))
+		l.acceptance.settingSequences[call.getMember()] = min(readSequence, call.sequence)
 	}
 	return result
 }
