@@ -28,3 +28,9 @@ The hosts withheld up to 64% of a machine's CPU time (steal time), and the netwo
 In the run without a quorum, a replica with an empty disk fetched a snapshot of block 1,183, so a replica of the previous run was probably still up.
 The runs used the same keys and ports, a few seconds apart. That cause is not confirmed. A second attempt needs new keys for each run, one member's
 sessions for each generator under skewed load, and machines with little steal time.
+
+## The second attempt
+
+Both questions are still open, and the same 31 machines are the smallest cluster for them. Each run now has keys of its own, steal time is checked first and recorded for
+each run, and the three busiest firms have four more cores, which only their load generators and the network's tunnels use. One short set with profiles shows where the time goes.
+The machines are returned while that is worked on, and a second set of alternating runs gives the figures.
