@@ -23,6 +23,7 @@ const (
 	// maxGatewayCalls bounds the unfinished calls to one gateway.
 	maxGatewayCalls = 20_000
 	// A gateway gets its member's share of sharedConnections, within the other two bounds. Further calls wait.
+	// Each shard has descriptors of its own, so that number is multiplied by the shard count, up to sharedConnections.
 	sharedConnections     = 12_000
 	minGatewayConnections = 64
 	maxGatewayConnections = 2048
@@ -58,6 +59,8 @@ type gatewaySender struct {
 	callCount atomic.Int64
 	// share is the member's part of the load.
 	share float64
+	// shardCount is Options.ShardCount.
+	shardCount int64
 
 	// Each worker has one connection.
 	workers     sync.WaitGroup
@@ -97,6 +100,7 @@ func (g *Generator) openMemberSender(ctx context.Context, member int, sender **g
 		return err
 	}
 	(*sender).shedsLoad, (*sender).isInstant = g.options.ShedsLoad, g.options.IsInstant
+	(*sender).shardCount = int64(g.options.ShardCount)
 	if !g.options.UsesPaymentStreams {
 		return nil
 	}
@@ -153,6 +157,7 @@ func (*gatewaySender) getStatistics() client.Statistics { return client.Statisti
 
 func (s *gatewaySender) getConnectionLimit() int64 {
 	limit := min(max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections)
+	limit = min(limit*s.shardCount, sharedConnections)
 	if s.isInstant {
 		return instantConnectionFactor * limit
 	}
