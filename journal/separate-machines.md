@@ -34,3 +34,7 @@ sessions for each generator under skewed load, and machines with little steal ti
 Both questions are still open, and the same 31 machines are the smallest cluster for them. Each run now has keys of its own, steal time is checked first and recorded for
 each run, and the three busiest firms have four more cores, which only their load generators and the network's tunnels use. One short set with profiles shows where the time goes.
 The machines are returned while that is worked on, and a second set of alternating runs gives the figures.
+
+The short set raised a third question. These machines lost 0 to 13% of their time while every core spun, but 16% in the median and up to 71% under the real load.
+Is the rest of the miss the product's, or the cost of waking an idle virtual CPU and of touching memory for the first time? One machine cannot tell, because its cores are never idle
+at this load. A set of single runs on the same 31 machines varies those two conditions, the disk and the flow control.
