@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -134,7 +135,8 @@ func (l *linkCache) waitToFollow(ctx context.Context) error {
 // readLinkedEntries is ReadEntries for a participant. It follows the links down to block first, and keeps the ends of
 // the pages that it passes, so that a reader in ascending order reads each page at most twice.
 func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Sequence) ([]Entry, protocol.Sequence, error) {
-	for start := time.Now(); ; {
+	poll := idlePoll{startTime: time.Now()}
+	for {
 		pageEnd := last
 		if first < last {
 			pageEnd = r.links.findPageEnd(first)
@@ -145,7 +147,7 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 				return nil, 0, err
 			}
 		}
-		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, isFollowing, isFollowing && time.Since(start) < idleConfirmationInterval)
+		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
 		switch {
 		case err != nil:
 			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
@@ -159,16 +161,30 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 	}
 }
 
-// fetchLinkedHistory returns a page whose digest f+1 replicas confirm. With acceptsNoBlock, it may instead return an
-// empty page that ends before first. With skipsEmptyPage, it does so for any page without entries.
-func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Sequence, acceptsNoBlock, skipsEmptyPage bool) (*LinkedHistory, error) {
+// idlePoll decides which pages a read that waits for new blocks confirms. It is safe for concurrent use.
+type idlePoll struct {
+	startTime time.Time
+	// previousLast is the unverified end of the previous page.
+	previousLast atomic.Uint64
+}
+
+// skipPage reports whether to poll again: page ends before block first, or it is empty and either early or from a
+// replica that is behind the previous one. A false end thus makes the read skip only one page.
+func (p *idlePoll) skipPage(page *LinkedHistory, first protocol.Sequence) bool {
+	isBehind := uint64(page.Last) < p.previousLast.Swap(uint64(page.Last))
+	return page.Last < first || len(page.Entries) == 0 && (isBehind || time.Since(p.startTime) < idleConfirmationInterval)
+}
+
+// fetchLinkedHistory returns a page whose digest f+1 replicas confirm. In place of a page for which skipPage holds, it
+// returns an empty one that ends before first.
+func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Sequence, skipPage func(*LinkedHistory) bool) (*LinkedHistory, error) {
 	request := Request{Kind: KindLinkedHistory, First: first, Last: last}
 	return fetchAnswer(ctx, r, request, func(ctx context.Context, _ protocol.MemberID, answer []byte) (*LinkedHistory, error) {
 		page := &LinkedHistory{}
 		switch err := protocol.Decode(answer, page); {
 		case err != nil:
 			return nil, err
-		case page.Last < first && acceptsNoBlock, len(page.Entries) == 0 && skipsEmptyPage:
+		case skipPage(page):
 			return &LinkedHistory{}, nil
 		case page.Last < first || last != HeadSequence && page.Last != last:
 			return nil, fmt.Errorf("the page of blocks %d to %d ends at block %d", first, last, page.Last)

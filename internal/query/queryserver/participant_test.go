@@ -168,8 +168,7 @@ func TestFollowerPassesReplicasThatHideNewBlocksAndPollsCheaplyWhenIdle(t *testi
 		f.queryCount.Store(0)
 		entries, next, err = f.newReader(idleMember).ReadEntries(t.Context(), 1, query.HeadSequence)
 		require.NoError(t, err)
-		require.Equal(t, len(entries), 0)
-		require.Equal(t, next > sparseInterval, true) // The page may come from the replica that lags.
+		require.Equal(t, [...]int{len(entries), int(next)}, [...]int{0, blockCount + 1})
 		require.Equal(t, f.queryCount.Load() < 15, true)
 	})
 }
