@@ -12,6 +12,8 @@ const (
 	timeoutPercent = 250
 	// maxSilenceTimeouts bounds, in base timeouts, how long a request without progress keeps its job from asking another peer.
 	maxSilenceTimeouts = 2
+	// maxProbeBackoff bounds the wait for a probe, in units of the first wait, so that a lost one leaves time for a rejoin.
+	maxProbeBackoff = 7
 	// demotionTimeouts is for how many base timeouts a peer that timed out is asked last.
 	demotionTimeouts = 10
 	// idleTimeouts is the number of base timeouts without a request after which the window is forgotten.
@@ -145,14 +147,14 @@ func (s *Scheduler) updateProgress() {
 
 // scheduleProbe lets one request exceed the window if requests have timed out and no response completes. A faulty peer
 // that sends one byte at a time looks like a thin link, until the probe overtakes the silent requests. Each probe lengthens
-// the wait for the next, so they cease on a link that is really thin.
+// the wait for the next, so they become rare on a link that is really thin.
 func (s *Scheduler) scheduleProbe() {
 	now := s.runtime.Now()
 	if !slices.ContainsFunc(s.attempts, func(a *attempt) bool { return a.state == timedOut && !a.isOvertaken }) {
 		s.probe = probe{scheduledAt: now}
 		return
 	}
-	interval := time.Duration(s.probe.count+1) * maxSilenceTimeouts * s.peers.Committee().BaseTimeout
+	interval := time.Duration(min(s.probe.count+1, maxProbeBackoff)) * maxSilenceTimeouts * s.peers.Committee().BaseTimeout
 	if !s.probe.isDue && now-max(s.probe.scheduledAt, s.respondedAt) > interval {
 		s.probe = probe{isDue: true, count: s.probe.count + 1, scheduledAt: now}
 	}

@@ -83,12 +83,16 @@ func getStride(memberCount int) int {
 }
 
 // getPeerLoads counts each member's outstanding requests of the priority of j. A member that has one for j is fully loaded.
+// A probe disregards those that have timed out, or lost requests would in the end leave it no peer.
 func (s *Scheduler) getPeerLoads(j *Job) []int {
 	loads := make([]int, len(s.demotedUntil))
 	for _, a := range s.attempts {
-		if a.state != abandoned && a.job == j {
+		if a.state == abandoned || a.state == timedOut && s.probe.isDue && s.peers.GetBacklog(a.peer, protocol.ClassBulk) == 0 {
+			continue
+		}
+		if a.job == j {
 			loads[a.peer] += maxRequestsPerPeer
-		} else if a.state != abandoned && a.job.Priority == j.Priority {
+		} else if a.job.Priority == j.Priority {
 			loads[a.peer] += s.getRequestLoad(a)
 		}
 	}
