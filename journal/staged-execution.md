@@ -34,5 +34,6 @@ A replay already stops at the next span once a transfer is ready to supersede it
 
 ## The unit of `BenchmarkCostPerWeight`
 
-Workers and the single hash pass halved the elapsed time of a MiB of transfers, so unchanged loads such as fundings failed its bound of 10, with up to 23. The unit is now
+Workers and the single hash pass halved the elapsed time of a MiB of transfers, so unchanged loads such as fundings failed its bound of 10, with up to 23. The unit then became
 fixed work, transfers of version 4 on one core, which take 6 to 7 ms as they did in the release. The bound is unchanged. Against today's transfers, a full quota of the most expensive load costs about 15 times as much CPU time.
+That loosened the test, and was undone: see [R1301](bugs/r1301-expensive-loads.md).

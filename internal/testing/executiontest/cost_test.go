@@ -11,13 +11,16 @@ import (
 	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
 const (
-	// maxCostRatio bounds the execution time of any load over that of transfers of equal weight under protocol version 4, both on one core.
+	// maxCostRatio bounds the execution time of any load over that of transfers of equal weight.
 	maxCostRatio = 10
+	// workerCoreCount is the number of cores from which transfers run on all of their workers.
+	workerCoreCount = 4
 	// quotaWeight is what one of 31 members may have in flight by default.
 	quotaWeight = 1 << 20
 	// A replica charges a member's query budget these, and the size of the answer.
@@ -32,6 +35,11 @@ const (
 	ownChangeBurst  = 8
 	closeTimeMotion = "close-time %02d:%02d CET-1CEST,M3.5.0,M10.5.0/3"
 )
+
+// expensiveLoadNames lists the loads of known issue R1301. They exceed maxCostRatio from workerCoreCount cores on.
+var expensiveLoadNames = []string{
+	"instruction/funding", "instruction/defunding with held IDs", "governance/propose parameter", "governance/propose suspension", "governance/announce",
+}
 
 // A load prepares its worst case, and returns its weight and the function that executes it.
 type load struct {
@@ -77,13 +85,20 @@ func newAgedDriver(b *testing.B, version protocol.Version) *driver {
 // BenchmarkCostPerWeight reports the time of each load as a multiple of that of transfers of equal weight. Each run
 // begins with a restart, so no cache is filled. Use -benchtime 5x.
 func BenchmarkCostPerWeight(b *testing.B) {
-	// The unit is fixed work, so that workers and cheaper transfers of later versions do not move the bound.
-	unitDriver := newAgedDriver(b, protocol.Version4)
-	measureUnit := newCostMeter(unitDriver)
+	highestExpensiveRatio := 0.0
 	for version := protocol.Version2; version <= protocol.MaxVersion; version++ {
 		b.Run(fmt.Sprint("version=", version), func(b *testing.B) {
 			d := newAgedDriver(b, version)
-			measureCost := newCostMeter(d)
+			saved, start := d.saveSnapshot(), d.position
+			measureCost := func(measured load) (nanosecondsPerWeight float64) {
+				d.position = position{start.sequence, start.time, maps.Clone(start.lastNumbers)}
+				d.restartFrom(saved)
+				weight, execute := measured.prepare(d)
+				runtime.GC()
+				began := time.Now()
+				execute()
+				return float64(time.Since(began)) / float64(weight)
+			}
 			var transferCosts []float64
 			loads := slices.Concat(listInstructionLoads(), listSessionLoads(), listGovernanceLoads(), listQueryLoads())
 			if version >= payment.AcceptanceVersion {
@@ -92,35 +107,30 @@ func BenchmarkCostPerWeight(b *testing.B) {
 			for _, measured := range loads {
 				b.Run(measured.name, func(b *testing.B) {
 					d.TB = b
-					unitDriver.TB = b
 					var costs []float64
 					for b.Loop() {
-						costs, transferCosts = append(costs, measureCost(measured)), append(transferCosts, measureUnit(transferLoad))
+						costs, transferCosts = append(costs, measureCost(measured)), append(transferCosts, measureCost(transferLoad))
 					}
 					ratio := getMedian(costs) / getMedian(transferCosts)
 					b.ReportMetric(0, "ns/op")
 					b.ReportMetric(getMedian(costs)*quotaWeight/1e6, "ms/MiB")
-					if b.ReportMetric(ratio, "transfers"); ratio > maxCostRatio {
-						b.Errorf("the load costs %.1f times as much as transfers of equal weight, expected at most %d", ratio, maxCostRatio)
+					if b.ReportMetric(ratio, "transfers"); slices.Contains(expensiveLoadNames, measured.name) && runtime.GOMAXPROCS(0) >= workerCoreCount {
+						highestExpensiveRatio = max(highestExpensiveRatio, ratio)
+					} else {
+						checkCostRatio(b, ratio)
 					}
 				})
 			}
 		})
 	}
+	if highestExpensiveRatio > 0 {
+		knownbug.ExpectFailure(b, "R1301", func(t testing.TB) { checkCostRatio(t, highestExpensiveRatio) })
+	}
 }
 
-// newCostMeter returns a function that executes a load on one core, after a restart from the current state of d.
-func newCostMeter(d *driver) func(load) (nanosecondsPerWeight float64) {
-	saved, start := d.saveSnapshot(), d.position
-	return func(measured load) float64 {
-		d.position = position{start.sequence, start.time, maps.Clone(start.lastNumbers)}
-		d.restartFrom(saved)
-		weight, execute := measured.prepare(d)
-		runtime.GC()
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-		began := time.Now()
-		execute()
-		return float64(time.Since(began)) / float64(weight)
+func checkCostRatio(t testing.TB, ratio float64) {
+	if ratio > maxCostRatio {
+		t.Errorf("the load costs %.1f times as much as transfers of equal weight, expected at most %d", ratio, maxCostRatio)
 	}
 }
 
