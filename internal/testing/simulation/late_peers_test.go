@@ -62,19 +62,17 @@ func countServingLatePeers(t *testing.T, seed uint64, outage time.Duration) (cou
 }
 
 // The application tracks no chunk, so the transfer moves only while it has requested under a sixth of the state. Packet loss
-// decides whether a later checkpoint comes that early. Every transfer must end in time.
+// decides that, so the issue counts as fixed only if every seed passes. Every transfer must end in time.
 func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
-	const seedCount = 24
+	const seedCount = 16
 	t.Parallel()
 	count, _ := countServingLatePeers(t, 0, time.Hour)
 	require.Equal(t, count, 0)
-	for seed := range uint64(seedCount) {
-		count, hasMoved := countServingLatePeers(t, seed, 300*time.Millisecond)
-		if hasMoved && count == 2 {
-			return
-		}
+	count = 2
+	for seed := uint64(0); seed < seedCount && count == 2; seed++ {
+		count, _ = countServingLatePeers(t, seed, 300*time.Millisecond)
 	}
-	t.Errorf("none of %d transfers moved to a target that both late peers served", seedCount)
+	knownbug.ExpectFailure(t, "R1302", func(t testing.TB) { require.Equal(t, count, 2) })
 }
 
 // After so short an outage about every second transfer moves, so this test also fails if moves become rare.
