@@ -15,11 +15,13 @@ import (
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
 	"p99_slow_uplink_second_seed.json": "R15",
+	"rejoin_2_mbit_second_seed.json":   "R8",
+	"rejoin_4_mbit_second_seed.json":   "R8",
 	"rejoin_lossy_31.json":             "R8",
 }
 
 // openBugSeedCount is the number of seeds under which a schedule must meet its bounds before its bug counts as fixed.
-const openBugSeedCount = 12
+const openBugSeedCount = 48
 
 func checkStoredSchedule(t *testing.T, name string, schedule Schedule) error {
 	measurement := measureSchedule(t, schedule)
