@@ -68,4 +68,4 @@ It now does so only after four round trips. In R601's simulation at 2% loss it v
 | R8 | A flood that exceeds the link's spare capacity (`rejoin_lossy_31`). `rejoin_4_mbit` took 1.8 to 9.6 s under six seeds, and `rejoin_2_mbit` 8.2 to 9.98 s |
 | R15 | The pacer is unchanged. One seed of six has a ratio of 2.05 at 2 Mbit/s, and none exceeds 1.5 at 3 Mbit/s |
 | R90 | Unchanged |
-| R961 | Only if servers of v0.4.0 drop requests while a faulty peer trickles bytes. The probes are then ever rarer: in a review, 120 s of such loss left a pause of 14 s |
+| R961 | Only if servers of v0.4.0 drop requests while a faulty peer trickles bytes. The probes are then ever rarer: in a review, 120 s of such loss left a pause of 14 s. [Fixed since](bugs/r961-lost-probe.md#minutes-of-loss) |

@@ -21,6 +21,14 @@ The tests of a distant voter, of a rejoiner's headroom and of rolling disk losse
 | The fetch tests' link: 20 simulated minutes, from 1, and a model of connections (f58940a) | The minute is restored for all but the test of thin links, and exceeding it now fails. The model applies only to tests that ask for it |
 | CI on tmpfs (1ad59f4) | Kept; **less coverage** |
 
+Three later changes loosened tests too:
+
+| Test and change | Verdict |
+|---|---|
+| The late peers: one of 24 seeds may pass (437beb1c) | Restored; **fails**: [R1302](bugs/r1302-late-peers-of-untracked-state.md) |
+| The unit of `BenchmarkCostPerWeight` (39077a2a) | Restored; **fails** for five loads: [R1301](bugs/r1301-expensive-loads.md) |
+| The participant's follower: a shorter page (b208cb86) | Restored; passes, since the reader no longer confirms an empty page from a replica that is behind the previous one |
+
 ## The search
 
 `commit-gap-ratio` is the old formula, term for term, for schedules without special links, which are all that the old search could draw. The highest ratio was 0.8 in 2,523 schedules of

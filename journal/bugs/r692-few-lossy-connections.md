@@ -18,3 +18,10 @@ A fix takes several connections to a peer, or a congestion control that tolerate
 **Test.** `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown` is expected to fail. It takes 12.6 s, and 9.9 s with all peers.
 
 **Narrowed since** by [BBR and the new fetcher](../progress-timeouts.md#still-open).
+
+## Three connections at 7% loss
+
+`TestPeersThatWithholdALaterManifestDoNotInterruptADownload` allows 12 s for 2.8 MB from three peers without BBR, whose bytes alone take 8.5 s. Twelve seeds took 7.0 to 12.5 s, and one exceeded the limit. So any change that
+redraws its losses, such as a snapshot that is 9 bytes larger, can fail it. In the slowest trace, stalls of single connections had halved the window four times, and two peers were idle for seconds.
+
+**Failed attempt.** The window was halved only once more than f peers had abandoned requests. The same seeds took 7.0 to 11.6 s, with a mean of 9.6 s against 9.7, and the link model showed no gain. The measured rate then shrank the window instead.

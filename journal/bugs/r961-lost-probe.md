@@ -10,3 +10,13 @@ A reconnection, or a peer that becomes unreachable, ends the wait. The scheduler
 **Test.** `TestLostProbeDoesNotDelayARejoinBeyondItsBound` is expected to fail.
 
 **Fixed since** by [measuring the progress of connections](../progress-timeouts.md). The test is now an ordinary one.
+
+## Minutes of loss
+
+What remained was recorded as a pause of 14 s after two minutes in which servers drop every request while a faulty peer trickles bytes. **It was worse:** after 290 s the fetch did not resume within
+five more minutes. Lost probes count as queued behind the trickle, so they are never abandoned, and in the end every peer had its four requests.
+
+The wait for a probe now grows only to 7 s. That alone passed the old test, and made the permanent stall come after about two minutes, which a test of every phase of the wait showed. So a probe also
+disregards the timed-out requests of a peer that sends nothing. `TestFetchResumesAfterALongLossBesideAPeerThatTricklesBytes` now takes 0.5 to 6.5 s for nine lengths of the loss.
+
+**Cost.** A link that completes no response for 70 s gets about 13 probes in place of 11.
