@@ -53,6 +53,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Deciding epoch changes](governance.md)
 - [Leftover proposals, and keys without a holder](vote-subjects.md)
 - [What identifies a cluster, and who may write a genesis log](cluster-identity.md)
+- [Key commands](key-commands.md)
 - [Older programs](older-programs.md)
 - [The rest of protocol version 5](protocol-version-5.md)
 
