@@ -59,7 +59,12 @@ func (c *client) submitFile(ctx context.Context, binary string, rows []Payment) 
 // NewPythonClient returns the kind of client that runs examples/python/pay.py, which is at scriptPath.
 func NewPythonClient(scriptPath string) ClientKind {
 	payWithShortTimeout := func(c *client, ctx context.Context) {
-		timeout := drawElement(c.random, []time.Duration{50 * time.Millisecond, dayLength})
+		const shortTimeout = 50 * time.Millisecond
+		// Random faults let only about one cancellation in 15 operations overtake its payment, so a slow run may have none.
+		if c.proxy.holdNextRequestOnce() {
+			c.runPythonExample(ctx, scriptPath, c.drawPayment(), shortTimeout)
+		}
+		timeout := drawElement(c.random, []time.Duration{shortTimeout, dayLength})
 		c.runPythonExample(ctx, scriptPath, c.drawPayment(), timeout)
 	}
 	payOnce := func(c *client, ctx context.Context, row Payment) Outcome {

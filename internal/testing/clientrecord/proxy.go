@@ -31,6 +31,8 @@ const (
 	actionHold
 	// actionDuplicate forwards the request, and delivers a copy later.
 	actionDuplicate
+	// actionHoldToEnd is actionHold until the end of the fault phase.
+	actionHoldToEnd
 )
 
 // faultyActions is the distribution of actions for a request that changes the ledger.
@@ -48,6 +50,8 @@ type proxy struct {
 	random    *rand.Rand
 	operation string
 	gateway   int
+	// holdsNextRequest selects actionHoldToEnd for one request. hasHeldRequest means that it has been set.
+	holdsNextRequest, hasHeldRequest bool
 }
 
 func startProxy(environment *environment, random *rand.Rand) *proxy {
@@ -74,6 +78,15 @@ func (p *proxy) setGateway(gateway int) {
 	p.gateway = gateway
 }
 
+// holdNextRequestOnce selects actionHoldToEnd for the next request, and reports whether this is its first call.
+func (p *proxy) holdNextRequestOnce() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.holdsNextRequest = !p.hasHeldRequest
+	p.hasHeldRequest = true
+	return p.holdsNextRequest
+}
+
 func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	if err != nil {
@@ -92,6 +105,12 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case actionHold:
 		p.holdRequest(exchange)
 		http.Error(writer, "the proxy has failed", p.drawErrorStatus())
+	case actionHoldToEnd:
+		p.heldCopies.Go(func() {
+			<-p.faultPhase.Done()
+			p.deliverRequest(exchange)
+		})
+		http.Error(writer, "the proxy has failed", http.StatusGatewayTimeout)
 	case actionDuplicate:
 		p.holdRequest(exchange)
 		writeResponse(writer, p.deliverRequest(exchange))
@@ -108,6 +127,10 @@ func (p *proxy) routeRequest(exchange *Exchange) proxyAction {
 	}
 	exchange.Operation = p.operation
 	exchange.Gateway = p.gateway
+	if p.holdsNextRequest {
+		p.holdsNextRequest = false
+		return actionHoldToEnd
+	}
 	if !hasFaults || exchange.Method == http.MethodGet && p.random.IntN(4) > 0 {
 		return actionForward
 	}
