@@ -70,3 +70,9 @@ The target, a p99 of 300 ms at 40,000 a second on 31 machines, is not measured. 
 The checker's ledger has a second implementation that leaves reserved amounts in the balance, and both agree on 200 random histories with departures. The
 [instant run](../docs/internals/client-record.md#instant-payments) found no violation in the product in fifteen runs of 6 to 20 s, six of them with key rotations and settlement accounts. Its first failures were its own: it read a lookup's missing
 `repeated` as false, and did not allow `future_date` for yesterday's date, which a halt can cause when a day lasts a second.
+
+## A delayed setting
+
+A mode change or a mapping that got 504 could execute after a later one, and undo it. The gateway now orders a read first and puts that block in the instruction, as for the status of an account.
+The ledger keeps one such block for each member and refuses a lower one; a call that is still alive then tries again. One number for each bank code would have saved that retry, and cost a field for each code.
+Sending settings through the paying session would have needed no state, but a payee must be able to go offline while that session is stalled.

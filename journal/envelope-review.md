@@ -13,8 +13,8 @@ gateways as processes. This is no audit by a cryptographer, and nothing was prov
 | W1761 | `keys hand-over client.key` succeeded. The X25519 secret of an Ed25519 key is its signing scalar, so every gateway of the member could then have signed votes | Fixed: only a retired key is handed over. The ledger does not check this, since a member can disclose its keys anyway |
 | W1762 | An instant pacs.008 with a party's name, whose timeout ended after the year 9999, caused a panic in `submit` and in the gateway's handler | Fixed: it is refused by name. Test: `TestInstantTimeoutPastTheLatestDeadlineIsRefused` |
 | W1763 | A return of a `sealed` original pays from an IBAN of zeros. After a handover, a resend that named the original in another way got `duplicate_id` in place of its first outcome. Nothing was paid twice | Fixed. Test: `TestReturnOfASealedOriginalIsRepeatedAfterAHandover` |
-| | A gateway chooses the layout by the version that it has verified. A payment that was sent right after `status` showed version 5 had a public reference. After 2 s and 12 s none had | In the manual. A request that was signed before the activation can always execute after it |
-| | A balance read or a status change of a customer's IBAN behind a settlement account fails, but puts that IBAN in every replica's log | In the manual |
+| | A gateway chooses the layout by the version that it has verified. A payment that was sent right after `status` showed version 5 had a public reference. After 2 s and 12 s none had | Fixed by an [ordered read](private-details.md#stale-knowledge). A request that was signed before the activation can always execute after it |
+| | A balance read or a status change of a customer's IBAN behind a settlement account fails, but puts that IBAN in every replica's log | Fixed: the gateway answers without ordering it |
 
 `TestRotationWarnsIfItCannotHandOverTheGatewayKey` covers W1760 and W1761.
 
@@ -40,4 +40,3 @@ gateways as processes. This is no audit by a cryptographer, and nothing was prov
 - A payer learns of a participant's rotation only from a refusal. The holder of the stolen key can read each payer's first attempts, however much later they come.
 - A stale reply to the query for handovers shows `sealed` in place of an error. A gateway asks f+1 replicas and again after a second; an online export trusts one.
 - A standby of v0.4.0 forwards a return with only its full digest. If the paying gateway refuses it under version 5, the record holds a hash against which a reference can be guessed.
-- In the second after the activation, a funding with an ID that is not ASCII may get `malformed_instruction`, because the gateway chose the old layout. It moves nothing and uses up no ID. This was read, and did not occur in three runs.

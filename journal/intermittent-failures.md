@@ -40,3 +40,13 @@ Ten of them failed in such a run at load 300, and none with `-parallel 4` at loa
 
 A wrong guess was that the in-process replica tests slow the disk with 127 MB each. That is `fallocate`;
 their package writes 27 MB. The damage test did write the preallocated zeros, in each case, by copying.
+
+## The retry of an exceeded return
+
+`TestAutomaticRetryDoesNotReturnTheSuccessorOfAnExceededOriginal` failed once under load, and in none of 900 runs afterwards. The gateway was wrong. If it had read the close of the day before the retry, the pin hid the successor,
+and `unknown_original` took precedence over the recorded `return_exceeds_original`. The row was refused either way. The test now runs both orders, and the recorded reason wins.
+
+## Cancellations in the Python example
+
+`TestPythonExampleUnderFaults` requires a cancellation that overtakes its payment, which only random faults produced. Beside nine busy loops on three CPUs, four seeds had 1, 1, 8 and 4 among about 55 operations, so some runs have none.
+The test was wrong. Each client now begins with one further payment that its proxy holds until the faults end. The assertions are unchanged.

@@ -27,6 +27,6 @@ A cluster without participants has the same results, snapshots and day reports a
   The suspected cause is that a query goes to further replicas after 400 ms and a handshake is repeated, so a slow process adds to its own load. Run it on 16 CPUs first, and then consider a longer hedge delay for participants.
 - The simulator and the reference checker have no participants; the scenario in `internal/testing/participants` and the command tests cover them.
 - Closed days of participants are never dropped: 8 MB a year for each 1,000.
-- A link tells the payer the payee's previous block. Results would have to differ by reader to hide that.
+- A link tells the payer the payee's previous block. See [W1790](bugs/w1790-link-shows-a-block.md).
 - `keys hand-over` of a former participant's key opens its envelopes online, but not in an offline export or statement unless the member has a retired key of its own.
 - No proof tells a removed participant that it has left, so its gateway does not exit.

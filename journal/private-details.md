@@ -56,7 +56,7 @@ accounts under random votes. One flag says whether any other ID can be paid with
 
 The draft sealed a refused row again and sent it after the rows that had followed it, which reordered a batch. Refusing all later rows until the gateway resumes would have needed a resend queue in the dispatcher.
 The ledger now **stops the paying session** instead. The gateway's next claim is an ordinary takeover, whose retries already keep the order, so the dispatcher gained three lines.
-The renewal of a claim may be in flight at that moment, so a stopped session cannot claim again. The price is that the rows before the refused one come back as `repeated`.
+The renewal of a claim may be in flight at that moment, so a stopped session cannot claim again. The rows before the refused one keep their outcomes, and the call remembers their IDs, so its second run does not report them as `repeated`.
 
 ## What else leaked or broke
 
@@ -64,3 +64,28 @@ The renewal of a claim may be in flight at that moment, so a stopped session can
 - A pacs.008 that was paid before version 5 lacks its parties, so its resend would have been `duplicate_id`. A record of the old layout is compared without details.
 - The draft replaced a record's instruction by its plaintext. The release of a reservation must repeat the signed bytes, so the plaintext has a field of its own.
 - The draft's timeout in the returns of a former member was a crash: the index of a predecessor had no keyring.
+- `submit` of v0.4.0 omits the parties under version 5 too, so the record of its payment has the new layout. Details therefore count only if both attempts have some, provided that the ID is also one of the
+  ISO 20022 identifiers, as in every pacs.008. A retry without details inside `submit` was rejected, because it could pay once the first record has expired.
+- `submit` dropped `UltmtDbtr`, `Dbtr/Id` and the like, which the HTTP endpoint refused. Under version 5 it now refuses them by name, unless a lookup shows that the payment is saved, so a file of v0.4.0 still repeats.
+  Carrying them would have needed nested fields in every format.
+
+## Stale knowledge
+
+A gateway polls the protocol version and the bank codes. Each stale value disclosed something: references for a second after the activation, and a customer's IBAN after a mapping. The mapping call waited 2 s, which
+protects no gateway that is cut off for longer. Balance reads, status changes, openings and fundings disclosed such an IBAN at any time.
+
+| Option | Result |
+|---|---|
+| A longer wait, or a lease | It still depends on timing, and a lease that ends stops payments |
+| Ask the replicas who owns the IBAN | The query itself shows the IBAN to f+1 other firms |
+| An ordered read before every group | A second round trip for every payment |
+| **An ordered read only while the answer can still change** | None for the standard load under version 5 |
+
+Three facts are final: version 5 is active, a code is mapped, and a code has two accounts and so can never be mapped. The listing now has the third for every code, and a hash of the first account's ID.
+Only a valid IBAN under an unmapped code with at most one account, other than that account, is undecided. It costs an ordered read and a query of the listing, and is no account of the ledger unless it was just opened.
+Before version 5 every group of payments and every call about an account costs that read. A cluster is in that state only during its upgrade. The added latency was not measured.
+
+What remains cannot be removed. A request that is accepted before the activation or the mapping has executed may be signed in public, and a signed request cannot be recalled. An IBAN with wrong check digits has no bank code to hide behind.
+The hash has 32 bits, so one customer's IBAN in 2^32 is taken for the settlement account outside a payment, and a participant can test guesses of that account, as the query for owners already allows.
+
+A funding with an ID that is not ASCII can be signed before the activation and execute after it. The ledger refuses that layout, and the gateway now submits it once more.
