@@ -112,7 +112,9 @@ func (c *client) exchangeMessages(ctx context.Context) {
 	c.sendMessage(ctx, formatTransfers(rows), 1+c.random.IntN(2))
 	var requests []string
 	for _, row := range rows {
-		requests = append(requests, "<TxInf><OrgnlTxId>"+row.ID+"</OrgnlTxId></TxInf>")
+		uetr := formatOptionalElement("OrgnlUETR", drawElement(c.random, []string{"", row.UETR}))
+		reference := formatOptionalElement("OrgnlTxRef", formatOptionalElement("IntrBkSttlmDt", row.Date))
+		requests = append(requests, "<TxInf><OrgnlTxId>"+row.ID+"</OrgnlTxId>"+uetr+reference+"</TxInf>")
 	}
 	c.sendMessage(ctx, formatMessage("FIToFIPmtStsReq", requests), unlimitedAttempts)
 	if c.random.IntN(2) == 0 {
@@ -164,7 +166,7 @@ func (s *isoStatus) toEntry() Entry {
 	entry.Status = map[string]string{"ACSC": statusSettled, "RJCT": statusRejected}[s.Status]
 	_, _ = fmt.Sscanf(s.Position, "%d-%d", &entry.Sequence, &entry.Index) // A refusal has no position.
 	if entry.Status == statusRejected && len(s.Remarks) > 0 {
-		entry.Reason = s.Remarks[0]
+		entry.Reason, _, _ = strings.Cut(s.Remarks[0], ":")
 	}
 	for _, remark := range s.Remarks {
 		entry.Repeated = entry.Repeated || strings.HasPrefix(remark, "repeated")
