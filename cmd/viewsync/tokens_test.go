@@ -11,9 +11,12 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/auditfile"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
@@ -92,6 +95,45 @@ func TestTokenRestrictionsHoldUnderLoad(t *testing.T) {
 	require.NoError(t, err)
 	rows := parseRows(t, requireSuccess(t, "export", "payments", "--dir", config.GetReplicaPath(cluster.Directory, 0)), paymentHeader)
 	require.Equal(t, int64(len(rows)), loads["direct"].settledCount.Load()+loads["forwarded"].settledCount.Load())
+	tokenNames := readAuditedTokens(t, payer, standby)
+	for _, row := range rows {
+		require.Equal(t, tokenNames[row[3]], strings.Split(row[3], "-")[0])
+	}
+}
+
+// readAuditedTokens returns the token of each payment ID in the audit logs of gateways.
+func readAuditedTokens(t *testing.T, gateways ...*gatewayProcess) map[string]string {
+	tokenNames := map[string]string{}
+	for _, gateway := range gateways {
+		for _, line := range auditfile.ReadLines(t, filepath.Join(gateway.path, config.DataDirectoryName, "audit")) {
+			for _, subject := range line.Subjects {
+				if line.Action == "transfer" {
+					tokenNames[subject] = line.Token
+				}
+			}
+		}
+	}
+	return tokenNames
+}
+
+func TestAuditLogHasEveryPaymentAfterFailures(t *testing.T) {
+	cluster := startClusterWithSeparateGateway(t)
+	gateway := startGatewayProcess(t, cluster)
+	load := startRepeatingLoad(newTestContext(t), t, cluster, gateway)
+	load.waitForProgress()
+	gateway.kill()
+	gateway.start()
+	load.waitForProgress()
+	gateway.limitFileSize(0)
+	gateway.waitForWriteFailure()
+	gateway.limitFileSize(unix.RLIM_INFINITY)
+	load.waitForProgress()
+	load.requireExactlyOnce(cluster)
+	gateway.kill()
+	tokenNames := readAuditedTokens(t, gateway)
+	for _, outcome := range load.outcomes[0] {
+		require.Equal(t, tokenNames[outcome.ID], config.GatewayTokenFileName)
+	}
 }
 
 func TestInvalidRestrictionCreatesNoToken(t *testing.T) {

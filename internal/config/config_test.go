@@ -104,9 +104,12 @@ verify_all_batches = true
 	directory, err := LoadDirectory(path)
 	require.NoError(t, err)
 	expected := Settings{
-		Listen:  ListenAddresses{"0.0.0.0:9000", "127.0.0.1:7105", "127.0.0.1:7106", "127.0.0.1:7107"},
-		Gateway: GatewaySettings{TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key", keyStore: KeyStore{path}, AccessLogFiles: defaultAccessLogFiles, CheckpointInterval: Duration{defaultCheckpointInterval}},
-		Tuning:  tuning.NewDefaultTuning(4),
+		Listen: ListenAddresses{"0.0.0.0:9000", "127.0.0.1:7105", "127.0.0.1:7106", "127.0.0.1:7107"},
+		Gateway: GatewaySettings{
+			TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key", keyStore: KeyStore{path},
+			AccessLogFiles: defaultAccessLogFiles, AuditLogMiB: defaultAuditLogMiB, CheckpointInterval: Duration{defaultCheckpointInterval},
+		},
+		Tuning: tuning.NewDefaultTuning(4),
 	}
 	expected.Tuning.BatchInterval, expected.Tuning.PipelineDepth, expected.Tuning.VerifyAllBatches = 2*time.Millisecond, 4, true
 	if directory.Settings != expected {

@@ -156,6 +156,11 @@ func (d *Directory) GetAccessLogPath() string {
 	return filepath.Join(d.Path, DataDirectoryName, "access", "access.log")
 }
 
+// GetAuditLogPath returns the directory of the gateway's audit log.
+func (d *Directory) GetAuditLogPath() string {
+	return filepath.Join(d.Path, DataDirectoryName, "audit")
+}
+
 // GetGatewayPath returns the directory of the gateway's outbox.
 func (d *Directory) GetGatewayPath() string {
 	return filepath.Join(d.GetDataPath(), "gateway")

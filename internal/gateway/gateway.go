@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/acceptance"
 	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/election"
@@ -145,8 +146,11 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	uncleanLiquidity := dispatch.NewUncleanLiquidityIndex(dispatch.UncleanLiquidityConfig{
 		Reader: g.reader, NewOwnReader: g.newOwnReader, GenesisVersion: committee.Version, DeclaredIDs: directory.Settings.Gateway.UncleanLiquidityIDs,
 	})
+	auditLog := audit.NewLog(audit.Config{
+		Directory: directory.GetAuditLogPath(), MaxSize: int64(directory.Settings.Gateway.AuditLogMiB) << 20, IsSynchronous: directory.Settings.Gateway.AuditLogSync,
+	}, g.health)
 	g.elector = election.New(election.Config{
-		Sealer: g.sealer, Opener: g.keyring,
+		Sealer: g.sealer, Opener: g.keyring, Audit: auditLog,
 		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outgoingindex.Option{
@@ -161,6 +165,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Acceptance: g.acceptance, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
 		UncleanLiquidity: uncleanLiquidity,
+		Audit:            auditLog,
 		AccessLog:        access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
 	})
 	return err
@@ -232,13 +237,17 @@ func (g *Gateway) Run(ctx context.Context) error {
 	if g.stopsForRemoval {
 		group.Go(func() error { return g.checkRemovalAtStart(ctx) })
 	}
-	// The access log and the record of revocations outlive the last request.
+	// The logs and the record of revocations outlive the last request.
 	logContext, stopLog := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopLog()
 		return g.server.Run(ctx)
 	})
-	logTasks := []func(){func() { g.server.AccessLog.Run(logContext) }, func() { g.authenticator.FollowFiles(logContext) }}
+	logTasks := []func(){
+		func() { g.server.AccessLog.Run(logContext) },
+		func() { g.server.Audit.Run(logContext) },
+		func() { g.authenticator.FollowFiles(logContext) },
+	}
 	for _, task := range append(logTasks, g.listBackgroundTasks(ctx)...) {
 		group.Go(func() error {
 			task()

@@ -43,6 +43,8 @@ type dispatcher struct {
 	completed <-chan *sentRequest
 	// requestCount and operationCount describe what is in flight.
 	requestCount, operationCount int
+	// auditSubjects is a buffer of writeAuditEntries.
+	auditSubjects []string
 }
 
 // Run signs the term's operations with session, which has made the claim. A signal on changes causes an ordered read of the
@@ -131,6 +133,9 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	}
 	if len(requests) == 0 {
 		return hasPartial, nil
+	}
+	if err := d.writeAuditEntries(groups); err != nil {
+		return false, err
 	}
 	calls, err := d.session.Load().TrySendAll(requests)
 	for index, call := range calls {

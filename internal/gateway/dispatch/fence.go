@@ -58,6 +58,8 @@ type Attempt struct {
 	IsPinAdopted bool
 	// IsCancellation replaces each transfer by its cancellation, which no record makes stale.
 	IsCancellation bool
+	// TokenName names the caller's bearer token in the audit log. A standby of v0.4.0 sends none.
+	TokenName string
 	// CheckCaller, unless it is nil, runs directly before the rows are queued.
 	CheckCaller func(context.Context) error
 	// OnAccepted, unless it is nil, runs on the submitting goroutine once the rows are queued and cannot be withdrawn. They

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
@@ -33,6 +34,7 @@ type Config struct {
 	Outbox *outgoingindex.Outbox
 	Reads  *ReadMonitor
 	Sealer Sealer
+	Audit  *audit.Log
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// GetVersion returns a protocol version that the cluster has reached.
@@ -71,6 +73,8 @@ type Term struct {
 	calendar atomic.Pointer[calendar]
 	// replyWait and outboxWait time the completer's waits for the cluster and for the disk.
 	replyWait, outboxWait wait.Stopwatch
+	// auditWait times the dispatcher's write to the audit log.
+	auditWait wait.Stopwatch
 }
 
 // NewTerm returns a term whose requests wait for Start. It ends with ctx at the latest.
@@ -136,10 +140,13 @@ func (t *Term) waitForSignal(ctx context.Context, signal <-chan struct{}) error 
 	}
 }
 
-// CheckOutboxWait returns an error while a write to the outbox is stalled.
+// CheckOutboxWait returns an error while a write to the outbox or the audit log is stalled.
 func (t *Term) CheckOutboxWait() error {
 	if t.outboxWait.HasExceeded(StallThreshold) {
 		return fmt.Errorf("a write to the outbox has not finished after %v", StallThreshold)
+	}
+	if t.auditWait.HasExceeded(StallThreshold) {
+		return fmt.Errorf("a write to the audit log has not finished after %v", StallThreshold)
 	}
 	return nil
 }
@@ -168,7 +175,7 @@ func (t *Term) GetLongestWait() time.Duration {
 	if !wait.IsClosed(t.ready) {
 		return t.GetAge()
 	}
-	return max(t.replyWait.GetElapsed(), t.outboxWait.GetElapsed(), t.config.Reads.GetLongestWait())
+	return max(t.replyWait.GetElapsed(), t.outboxWait.GetElapsed(), t.auditWait.GetElapsed(), t.config.Reads.GetLongestWait())
 }
 
 // handleReadError ends the term if a read of the outbox has failed, and returns the error for the request.

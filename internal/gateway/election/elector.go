@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
@@ -38,6 +39,7 @@ var errPayerLacksRecords = errors.New("the paying gateway is of release v0.4.0, 
 type Config struct {
 	Sealer dispatch.Sealer
 	Opener payment.Opener
+	Audit  *audit.Log
 	// Client signs with the gateway key, which all gateways of a member share.
 	Client *client.Client
 	Reader *query.Reader

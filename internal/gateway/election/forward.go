@@ -19,6 +19,8 @@ const (
 	// scopesHeader holds Request.Scopes.
 	scopesHeader   = peerHeaderPrefix + "Scopes"
 	scopeSeparator = ","
+	// tokenNameHeader holds Request.TokenName.
+	tokenNameHeader = peerHeaderPrefix + "Token-Name"
 	// limitsHeader holds Request.Limits.
 	limitsHeader = peerHeaderPrefix + "Limits"
 	// timeoutHeader holds Request.Timeout in microseconds.
@@ -73,6 +75,9 @@ func (r *StandbyRequest) GetTerm() *dispatch.Term { return r.term.Term }
 func (r *StandbyRequest) HasScope(scope string) bool {
 	return slices.Contains(strings.Split(r.request.Header.Get(scopesHeader), scopeSeparator), scope)
 }
+
+// GetTokenName returns Request.TokenName.
+func (r *StandbyRequest) GetTokenName() string { return r.request.Header.Get(tokenNameHeader) }
 
 // GetLimits returns Request.Limits.
 func (r *StandbyRequest) GetLimits() string { return r.request.Header.Get(limitsHeader) }

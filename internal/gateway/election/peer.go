@@ -65,6 +65,8 @@ type Request struct {
 	Timeout time.Duration
 	// Scopes are those of the caller. The payer may not have the caller's token file.
 	Scopes []string
+	// TokenName is that of the caller's token.
+	TokenName string
 	// Limits encodes those of the caller's token, and is empty if it has none.
 	Limits string
 	// CheckCaller, unless it is nil, checks the caller's token against the revocations that the payer will compare with its own.
@@ -100,6 +102,7 @@ func (p *Peer) getLongestWait() time.Duration {
 func (p *Peer) Forward(ctx context.Context, request *Request) (*Response, error) {
 	header := selectAPIHeaders(request.Header)
 	header.Set(scopesHeader, strings.Join(request.Scopes, scopeSeparator))
+	header.Set(tokenNameHeader, request.TokenName)
 	header.Set(limitsHeader, request.Limits)
 	header.Set(timeoutHeader, strconv.FormatInt(request.Timeout.Microseconds(), 10))
 	// The digest is read first, so the check covers every revocation in it.

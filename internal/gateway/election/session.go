@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
@@ -278,10 +279,16 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	if err := c.waitForVersion(ctx); err != nil {
 		return err
 	}
+	// A gateway that cannot write its audit log leaves the paying session to another.
+	if err := c.config.Audit.WriteEntries(ctx, audit.Entry{Action: audit.ActionClaim}); err != nil {
+		return err
+	}
 	floor := c.inheritFloor(previous)
 	sealed := c.secrets.sealAnnouncement(formatAnnouncement(c.config.URL, floor))
 	own := &ownTerm{
-		Term:       dispatch.NewTerm(ctx, dispatch.Config{Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, DayLength: c.config.DayLength, GetVersion: c.getVersion}),
+		Term: dispatch.NewTerm(ctx, dispatch.Config{
+			Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, Audit: c.config.Audit, DayLength: c.config.DayLength, GetVersion: c.getVersion,
+		}),
 		credential: c.secrets.authenticate(sealed),
 	}
 	c.updateState(func() { c.term = own })

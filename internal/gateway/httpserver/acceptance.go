@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/gateway/acceptance"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/payments/api"
@@ -63,6 +64,9 @@ func (s *Server) setAcceptance(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return newInvalidError(err)
 	}
+	if err := s.auditChange(ctx, audit.ActionSetAcceptance, body.Mode); err != nil {
+		return err
+	}
 	if _, _, err := s.Acceptance.OrderSetting(ctx, payment.AppendSetAcceptance(nil, mode)); err != nil {
 		return convertChangeError(err)
 	}
@@ -99,6 +103,9 @@ func (s *Server) executeDecisions(ctx context.Context, writer http.ResponseWrite
 
 // decidePayments returns the final outcome of the payment of each decision, or an error that is a response.
 func (s *Server) decidePayments(ctx context.Context, decisions []payment.Decision) ([]api.Outcome, error) {
+	if err := s.auditDecisions(ctx, getCaller(ctx).TokenName, decisions); err != nil {
+		return nil, err
+	}
 	results, err := s.Acceptance.Decide(ctx, decisions)
 	if err != nil {
 		return nil, convertChangeError(err)

@@ -99,7 +99,7 @@ func (s *Server) executeForAccounts(
 		}
 	}
 	// An opening needs no fence: a repeated one changes nothing.
-	outcomes, err := term.Submit(ctx, dispatch.NewRows(instructions...), &dispatch.Attempt{CheckCaller: x.attempt.CheckCaller})
+	outcomes, err := term.Submit(ctx, dispatch.NewRows(instructions...), &dispatch.Attempt{TokenName: x.attempt.TokenName, CheckCaller: x.attempt.CheckCaller})
 	if err != nil {
 		return nil, err
 	}

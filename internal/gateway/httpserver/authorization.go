@@ -35,6 +35,9 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 	if scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		var err error
 		if caller, err = s.Authenticator.AuthenticateSecret(writer.ctx, secret); err != nil {
+			if refusal, isKnown := errors.AsType[*access.TokenError](err); isKnown {
+				writer.presentedTokenName = refusal.TokenName
+			}
 			return nil, refuseCaller(writer, err)
 		}
 	}
@@ -43,6 +46,7 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 			`send the header "Authorization: Bearer TOKEN" with the content of gateway.token, or a token from "viewsync tokens create"`)
 	}
 	writer.tokenName, writer.caller = caller.TokenName, caller
+	writer.presentedTokenName = caller.TokenName
 	if err := admitConnection(writer, request); err != nil {
 		return nil, err
 	}
@@ -124,6 +128,8 @@ type loggedWriter struct {
 	request   *http.Request
 	start     time.Time
 	tokenName string
+	// presentedTokenName is also set for a token that is known but refused.
+	presentedTokenName string
 	// ctx bounds the checks of the token. It has the call's timeout until the answer begins.
 	ctx context.Context
 	// caller is nil until the token has been accepted.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/wait"
@@ -35,6 +36,9 @@ func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseW
 		return newInvalidError(err)
 	}
 	if err := s.refuseCustomer(ctx, body.SettlementAccount, errUnknownSettlementAccount); err != nil {
+		return err
+	}
+	if err := s.auditChange(ctx, audit.ActionSetSettlementAccount, body.SettlementAccount, code); err != nil {
 		return err
 	}
 	result, position, err := s.Acceptance.OrderSetting(ctx, instruction)

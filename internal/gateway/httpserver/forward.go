@@ -49,6 +49,7 @@ func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
 		Timeout:     remaining - min(remaining/10, maxForwardMargin),
 		Header:      x.request.Header,
 		Body:        x.body,
+		TokenName:   x.caller.TokenName,
 		Limits:      x.caller.GetLimits().Encode(),
 		CheckCaller: x.attempt.VerifyCaller,
 	}
@@ -129,7 +130,7 @@ func (s *Server) serveForwarded(current *route, writer http.ResponseWriter, requ
 	standby := request.Context().Value(standbyKey{}).(*election.StandbyRequest)
 	buffer := newResponseBuffer()
 	x := &exchange{writer: buffer, request: request, standby: standby, route: election.Route{Term: standby.GetTerm()}}
-	x.attempt.CheckCaller = standby.CheckCaller
+	x.identifyCaller()
 	err := admitConnection(writer, request)
 	if err == nil {
 		err = s.runForwardedEndpoint(current, x)

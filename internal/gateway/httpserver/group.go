@@ -78,7 +78,7 @@ func (g *paymentGroup) servePayments(ctx context.Context, _ http.ResponseWriter,
 		return err
 	}
 	g.common = exchange{request: request, caller: getCaller(ctx), attempt: attempt}
-	g.common.attempt.CheckCaller = g.common.caller.CheckToken
+	g.common.identifyCaller()
 	route := g.server.Elector.GetRoute()
 	if route.Peer != nil {
 		g.forwardPayments(ctx, route)

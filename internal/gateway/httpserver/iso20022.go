@@ -186,6 +186,9 @@ func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]tra
 	if err != nil {
 		return nil, err
 	}
+	if err := s.auditDecisions(ctx, x.attempt.TokenName, decisions); err != nil {
+		return nil, err
+	}
 	results, err := s.Acceptance.Decide(ctx, decisions)
 	if err != nil {
 		return nil, convertChangeError(err)

@@ -40,6 +40,17 @@ type exchange struct {
 	prepareRun func() error
 }
 
+// identifyCaller sets the fields of x.attempt that depend on the caller's token.
+func (x *exchange) identifyCaller() {
+	if x.standby != nil {
+		x.attempt.TokenName = x.standby.GetTokenName()
+		x.attempt.CheckCaller = x.standby.CheckCaller
+		return
+	}
+	x.attempt.TokenName = x.caller.TokenName
+	x.attempt.CheckCaller = x.caller.CheckToken
+}
+
 func (x *exchange) hasScope(scope access.Scope) bool {
 	if x.standby != nil {
 		return x.standby.HasScope(string(scope))
@@ -68,12 +79,11 @@ func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange
 	if x.isRead() {
 		return serve(ctx)
 	}
-	checkCaller := x.attempt.CheckCaller
 	x.attempt, err = parseAttempt(x.request)
 	if err != nil {
 		return err
 	}
-	x.attempt.CheckCaller = checkCaller
+	x.identifyCaller()
 	if !current.isBatch {
 		x.body, err = receiveBody(x.writer, x.request, maxBodySize)
 		if err != nil {
@@ -99,7 +109,7 @@ func (s *Server) receiveRequest(ctx context.Context, current *route, x *exchange
 // servePayerRoute serves a caller's request for a payerEndpoint.
 func (s *Server) servePayerRoute(ctx context.Context, current *route, writer http.ResponseWriter, request *http.Request) error {
 	x := &exchange{writer: writer, request: request, caller: getCaller(ctx)}
-	x.attempt.CheckCaller = x.caller.CheckToken
+	x.identifyCaller()
 	if current.isBatch {
 		return s.serveBatchRoute(ctx, current, x)
 	}

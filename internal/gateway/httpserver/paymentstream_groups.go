@@ -168,7 +168,7 @@ func (p *paymentStream) newExchange(writer http.ResponseWriter, fence string, li
 		request.URL.Path = api.PaymentsPath
 	}
 	x := &exchange{writer: writer, request: request, caller: p.caller}
-	x.attempt.CheckCaller = p.caller.CheckToken
+	x.identifyCaller()
 	if fence != "" {
 		request.Header.Set(api.FenceHeader, fence)
 		x.attempt.Token, _ = parseFencingToken(fence)

@@ -22,6 +22,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/acceptance"
 	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/election"
@@ -97,6 +98,7 @@ type Config struct {
 
 	Authenticator *access.Authenticator
 	AccessLog     *access.Log
+	Audit         *audit.Log
 	// MaxReceiptRequests bounds the requests for receipts that are in progress.
 	MaxReceiptRequests int
 	Health             *health.Registry
@@ -237,6 +239,7 @@ func (s *Server) newHandler() http.Handler {
 				discardRefusedBody(request, err)
 				writeError(logged, err)
 			}
+			s.auditRefusal(logged, current.pattern)
 			recordCall(logged.status, time.Since(logged.start))
 			s.poller.Adopt(writer, request, logged.caller != nil && isUploaded(request))
 		})

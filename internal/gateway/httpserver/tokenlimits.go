@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/payment"
@@ -62,5 +63,6 @@ func (s *Server) enforceTokenLimits(ctx context.Context, x *exchange, submitted 
 		return err
 	}
 	violation := submitted.checkRowLimits(index, limits, s.Currency)
+	s.Audit.RecordRefusal(audit.Entry{TokenName: x.attempt.TokenName, Action: audit.ActionRefuseTransfer, Subjects: []string{submitted.ids[index]}, Value: violation.Error()})
 	return newError(http.StatusForbidden, api.CodeTokenLimitExceeded, fmt.Sprintf("payment %q: %v; %s", submitted.ids[index], violation, earlierRequestNotice))
 }

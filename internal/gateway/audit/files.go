@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"mirova.example/viewsync/internal/support/durablefile"
+)
+
+// namePattern matches a file of the log. The number orders the files whatever the clock does. The time keeps a gateway
+// that has lost its disk from reusing the name of a file that has been copied elsewhere.
+var namePattern = regexp.MustCompile(`^(\d{10})-\d{8}T\d{6}Z\.jsonl$`)
+
+// listFiles returns the files of the log in directory, the oldest first.
+func listFiles(directory string) ([]fs.DirEntry, error) {
+	files, err := os.ReadDir(directory)
+	return slices.DeleteFunc(files, func(file fs.DirEntry) bool { return !namePattern.MatchString(file.Name()) }), err
+}
+
+// logFile is appended to by one process, and never renamed.
+type logFile struct {
+	*os.File
+	size int64
+}
+
+func createFile(directory string, isSynchronous bool) (*logFile, error) {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return nil, err
+	}
+	files, err := listFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	var lastNumber uint64
+	if len(files) > 0 {
+		lastNumber, _ = strconv.ParseUint(namePattern.FindStringSubmatch(files[len(files)-1].Name())[1], 10, 64) // It has ten digits.
+	}
+	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL | os.O_APPEND
+	if isSynchronous {
+		flags |= os.O_SYNC
+	}
+	name := fmt.Sprintf("%010d-%s.jsonl", lastNumber+1, time.Now().UTC().Format("20060102T150405Z"))
+	file, err := os.OpenFile(filepath.Join(directory, name), flags, 0o640)
+	if err != nil {
+		return nil, err
+	}
+	if isSynchronous {
+		if err := syncDirectories(directory); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return &logFile{File: file}, nil
+}
+
+func syncDirectories(directory string) error {
+	return errors.Join(durablefile.Sync(directory), durablefile.Sync(filepath.Dir(directory)))
+}
+
+// isIntact reports whether the path of the file still names it, and no other program has changed its size.
+func (f *logFile) isIntact() bool {
+	opened, openedError := f.Stat()
+	named, namedError := os.Stat(f.Name())
+	return openedError == nil && namedError == nil && os.SameFile(opened, named) && opened.Size() == f.size
+}
+
+// deleteOldFiles keeps the newest file, and as many of its predecessors as have at most maxSize bytes together.
+func deleteOldFiles(directory string, maxSize int64) error {
+	// blockSize is charged for each file, which also bounds their number.
+	const blockSize = 4096
+	files, failure := listFiles(directory)
+	var totalSize int64
+	for index := len(files) - 2; index >= 0; index-- {
+		info, err := files[index].Info()
+		if err == nil {
+			totalSize += info.Size() + blockSize
+		}
+		if err == nil && totalSize > maxSize {
+			err = os.Remove(filepath.Join(directory, info.Name()))
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failure = errors.Join(failure, err)
+		}
+	}
+	return failure
+}
