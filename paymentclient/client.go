@@ -27,7 +27,8 @@ type Config struct {
 	URLs []string
 	// Token is the content of gateway.token, without the line end.
 	Token string
-	// TLS is nil to trust the system's roots.
+	// TLS is nil to trust the system's roots. If the gateways require a client certificate, set its Certificates, or
+	// GetClientCertificate for one that is renewed.
 	TLS *tls.Config
 	// Currency is the cluster's, as payment.LookupCurrency returns it. The gateway refuses a payment in any other.
 	Currency payment.Currency
@@ -63,7 +64,7 @@ func New(configuration Config) (*Client, error) {
 	})
 }
 
-// Open returns a client with the token, currency and certificate of a member's replica directory.
+// Open returns a client with the token, currency and certificates of a member's replica directory.
 // Without gatewayURLs, it calls the gateway of that directory.
 func Open(replicaDirectory string, gatewayURLs ...string) (*Client, error) {
 	directory, err := paymentconfig.LoadDirectory(replicaDirectory)

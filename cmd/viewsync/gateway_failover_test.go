@@ -52,11 +52,14 @@ func createGatewayDirectory(t *testing.T, cluster *localcluster.Cluster, member 
 
 // startGatewayProcess starts a gateway of member 0.
 func startGatewayProcess(t *testing.T, cluster *localcluster.Cluster) *gatewayProcess {
-	g := createGatewayDirectory(t, cluster, 0)
+	return createGatewayDirectory(t, cluster, 0).openClientAndStart()
+}
+
+func (g *gatewayProcess) openClientAndStart() *gatewayProcess {
 	var err error
 	_, g.client, err = (&gatewayOptions{directoryPath: g.path}).openGateway()
-	require.NoError(t, err)
-	t.Cleanup(g.client.Close)
+	require.NoError(g.t, err)
+	g.t.Cleanup(g.client.Close)
 	g.start()
 	return g
 }

@@ -17,12 +17,17 @@ type gatewayOptions struct {
 	directoryPath string
 	url           string
 	tokenPath     string
+
+	certificatePath, keyPath string
 }
 
 func (o *gatewayOptions) addFlags(command *cobra.Command) {
 	addDirectoryFlag(command, &o.directoryPath, "the member's replica directory")
 	command.Flags().StringVar(&o.url, "gateway", "", "URL of the member's gateway (default: the address in the directory)")
 	command.Flags().StringVar(&o.tokenPath, "token-file", "", "file of mode 0600 with the token to send (default: gateway.token in the directory)")
+	command.Flags().StringVar(&o.certificatePath, "client-certificate", "", "PEM file of the client certificate (default: gateway.client_certificate in the settings)")
+	command.Flags().StringVar(&o.keyPath, "client-key", "", "PEM file of mode 0600 with the key of --client-certificate")
+	command.MarkFlagsRequiredTogether("client-certificate", "client-key")
 }
 
 func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
@@ -31,6 +36,10 @@ func (o *gatewayOptions) openGateway() (*config.Directory, *api.Client, error) {
 		return nil, nil, err
 	}
 	directory.TokenPath = o.tokenPath
+	if o.certificatePath != "" {
+		directory.Settings.Gateway.ClientCertificate = o.certificatePath
+		directory.Settings.Gateway.ClientKey = o.keyPath
+	}
 	client, err := api.NewClient(directory, o.url)
 	return directory, client, err
 }

@@ -17,9 +17,10 @@ import (
 // restrictionOptions are the optional flags of "tokens create". An empty value, as from an unset shell variable, is
 // an error and never means that the token has no such restriction.
 type restrictionOptions struct {
-	validity  *access.Validity
-	maxAmount *string
-	accounts  []string
+	validity       *access.Validity
+	maxAmount      *string
+	accounts       []string
+	certificateKey *config.Hex32
 }
 
 func (o *restrictionOptions) addFlags(command *cobra.Command) {
@@ -27,6 +28,11 @@ func (o *restrictionOptions) addFlags(command *cobra.Command) {
 	command.Flags().Func("max-amount", "largest `amount` of one transfer, such as 5000.00 (default: any)", func(text string) error {
 		o.maxAmount = &text
 		return nil
+	})
+	command.Flags().Func("certificate", "PEM `file` of the only client certificate that may use the token (default: any)", func(path string) error {
+		key, err := access.ReadCertificateKey(path)
+		o.certificateKey = &key
+		return err
 	})
 	command.Flags().Func("accounts", "the only debtor `accounts`, separated by commas (default: all of the member's)", func(text string) error {
 		for account := range strings.SplitSeq(text, ",") {
@@ -53,7 +59,7 @@ func addExpiresFlag(command *cobra.Command, validity **access.Validity, defaultT
 }
 
 func (o *restrictionOptions) parseRestrictions(directory *config.Directory) (access.Restrictions, error) {
-	restrictions := access.Restrictions{Validity: o.validity}
+	restrictions := access.Restrictions{Validity: o.validity, CertificateKey: o.certificateKey}
 	if o.maxAmount != nil || o.accounts != nil {
 		restrictions.Limits = &access.Limits{Accounts: o.accounts}
 	}
@@ -74,7 +80,10 @@ func (o *restrictionOptions) parseRestrictions(directory *config.Directory) (acc
 
 // formatRestrictions returns the last columns of "tokens list".
 func formatRestrictions(restrictions access.Restrictions, currency payment.Currency) string {
-	expiry, maxAmount, accounts := "-", "-", "-"
+	expiry, maxAmount, accounts, certificateKey := "-", "-", "-", "-"
+	if restrictions.CertificateKey != nil {
+		certificateKey = fmt.Sprintf("%x", restrictions.CertificateKey[:8])
+	}
 	if restrictions.Validity != nil {
 		expiry = restrictions.Validity.Expiry.Format(time.RFC3339)
 	}
@@ -86,5 +95,5 @@ func formatRestrictions(restrictions access.Restrictions, currency payment.Curre
 			accounts = fmt.Sprintf("%q", limits.Accounts)
 		}
 	}
-	return strings.Join([]string{expiry, maxAmount, accounts}, "\t")
+	return strings.Join([]string{expiry, maxAmount, certificateKey, accounts}, "\t")
 }

@@ -101,7 +101,7 @@ func listTokens(store access.Store, output io.Writer) error {
 	}
 	names, failure := store.ListNames()
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "NAME\tSCOPES\tOLD SECRET VALID UNTIL\tEXPIRES\tMAX AMOUNT\tACCOUNTS")
+	fmt.Fprintln(table, "NAME\tSCOPES\tOLD SECRET VALID UNTIL\tEXPIRES\tMAX AMOUNT\tCERTIFICATE KEY\tACCOUNTS")
 	for _, name := range names {
 		definition, err := store.ReadToken(name)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -17,13 +18,27 @@ import (
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/auditfile"
+	"mirova.example/viewsync/internal/testing/authority"
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/internal/tools/localcluster"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
 )
 
 func (g *gatewayProcess) createToken(name string, flags ...string) string {
 	return strings.TrimSpace(requireSuccess(g.t, append([]string{"tokens", "create", "--dir", g.path, "--scopes", "pay", name}, flags...)...))
+}
+
+// startGatewayWithClientCA starts a gateway of member 0 that requires certificates from root.
+func startGatewayWithClientCA(t *testing.T, cluster *localcluster.Cluster, root *authority.Certificate) *gatewayProcess {
+	g := createGatewayDirectory(t, cluster, 0)
+	address := strings.TrimPrefix(g.url, "http://")
+	g.url = "https://" + address
+	server, client := root.Issue(t, time.Hour), root.Issue(t, time.Hour)
+	settings := fmt.Appendf(nil, "[listen]\ngateway = %q\n[gateway]\ntls_certificate = %q\ntls_key = %q\nclient_ca = %q\nclient_certificate = %q\nclient_key = %q\n",
+		address, server.Path, server.KeyPath, root.Path, client.Path, client.KeyPath)
+	require.NoError(t, os.WriteFile(filepath.Join(g.path, config.SettingsFileName), settings, 0o600))
+	return g.openClientAndStart()
 }
 
 // tokenLoad pays 1.00 and 1.01 alternately from enough goroutines for paymentclient to use a stream.
@@ -68,21 +83,25 @@ func startTokenLoad(ctx context.Context, t *testing.T, name string, configuratio
 
 func TestTokenRestrictionsHoldUnderLoad(t *testing.T) {
 	cluster := startClusterWithSeparateGateway(t)
-	payer := startGatewayProcess(t, cluster)
+	root := authority.New(t)
+	payer := startGatewayWithClientCA(t, cluster, root)
 	require.NoError(t, payer.client.SendWithRetries(newTestContext(t), &api.Request{Method: "GET", Path: "/readyz"}))
-	standby := startGatewayProcess(t, cluster)
+	standby := startGatewayWithClientCA(t, cluster, root)
 	require.WaitUntil(t, testTimeout, "the second gateway is a standby", func() bool { return standby.getStatus().Role == election.RoleStandby })
 
 	debtor := payment.GenerateAccount(0, 4).ID
+	certificate := root.Issue(t, time.Hour)
 	loads := map[string]*tokenLoad{}
 	for name, gateway := range map[string]*gatewayProcess{"direct": payer, "forwarded": standby} {
-		secret := gateway.createToken(name, "--expires", "4s", "--max-amount", "1.00", "--accounts", "other,"+debtor)
-		loads[name] = startTokenLoad(newTestContext(t), t, name, paymentclient.Config{URLs: []string{gateway.url}, Token: secret})
+		secret := gateway.createToken(name, "--expires", "4s", "--max-amount", "1.00", "--accounts", "other,"+debtor, "--certificate", certificate.Path)
+		loads[name] = startTokenLoad(newTestContext(t), t, name, paymentclient.Config{URLs: []string{gateway.url}, Token: secret, TLS: root.NewClientConfig(certificate)})
 	}
 	requireContains(t, requireSuccess(t, "tokens", "list", "--dir", payer.path), "1.00", debtor)
 	tokenPath := filepath.Join(t.TempDir(), "token")
-	require.NoError(t, os.WriteFile(tokenPath, []byte(standby.createToken("files", "--accounts", "other")), 0o600))
-	requireFailure(t, api.CodeTokenLimitExceeded, "submit", "--dir", standby.path, "--token-file", tokenPath, newPaymentFile(t, "file-", 10, "").path)
+	require.NoError(t, os.WriteFile(tokenPath, []byte(standby.createToken("files", "--accounts", "other", "--certificate", certificate.Path)), 0o600))
+	submit := []string{"submit", "--dir", standby.path, "--token-file", tokenPath, newPaymentFile(t, "file-", 10, "").path}
+	requireFailure(t, "another client certificate", submit...)
+	requireFailure(t, api.CodeTokenLimitExceeded, append(submit, "--client-certificate", certificate.Path, "--client-key", certificate.KeyPath)...)
 
 	for name, load := range loads {
 		load.senders.Wait()
@@ -141,6 +160,7 @@ func TestInvalidRestrictionCreatesNoToken(t *testing.T) {
 	for _, test := range []struct{ flag, expected string }{
 		{"--accounts=", "element 0"},
 		{"--accounts=" + strings.Repeat("account,", 500) + "last", "divide the accounts"},
+		{"--certificate=", "--certificate"},
 		{"--max-amount=", "--max-amount"},
 		{"--max-amount=0", "at least 1"},
 		{"--expires=", "expected a time"},

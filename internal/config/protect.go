@@ -8,14 +8,14 @@ import (
 	"path/filepath"
 )
 
-// ListKeyFiles returns the member's key files that exist, with gateway.tls_key and history.s3.secret_key_file if those
-// are relative paths inside the directory. Other programs may read a file elsewhere.
+// ListKeyFiles returns the member's key files that exist, with gateway.tls_key, gateway.client_key and
+// history.s3.secret_key_file if those are relative paths inside the directory. Other programs may read a file elsewhere.
 func (s KeyStore) ListKeyFiles() (paths []string, _ error) {
 	settings, err := readKeySettings(s.Directory)
 	if err != nil {
 		return nil, err
 	}
-	names := append(listKeyFileNames(), settings.Gateway.TLSKey)
+	names := append(listKeyFileNames(), settings.Gateway.TLSKey, settings.Gateway.ClientKey)
 	if settings.History.S3 != nil {
 		names = append(names, settings.History.S3.SecretKeyFile)
 	}

@@ -57,6 +57,11 @@ type GatewaySettings struct {
 	// TLSCertificate and TLSKey are PEM files. Loading resolves relative paths against the replica directory.
 	TLSCertificate string `toml:"tls_certificate"`
 	TLSKey         string `toml:"tls_key"`
+	// ClientCA, if set, is a PEM file of authorities. Every caller then needs a client certificate from one of them.
+	ClientCA string `toml:"client_ca"`
+	// ClientCertificate and ClientKey are the PEM files with which the commands call a gateway that has ClientCA.
+	ClientCertificate string `toml:"client_certificate"`
+	ClientKey         string `toml:"client_key"`
 	// AccessLogFiles is the number of rotated access log files to keep.
 	AccessLogFiles int `toml:"access_log_files"`
 	// AuditLogMiB bounds the total size of the audit log.
@@ -83,9 +88,12 @@ type GatewaySettings struct {
 	// if the gateway cannot read those transfers. See journal/bugs/w1104-unclean-funding-id-across-agents.md.
 	UncleanLiquidityIDs *[]string `toml:"unclean_liquidity_ids"`
 
-	// keyStore is set with TLSKey.
+	// keyStore reads TLSKey and ClientKey.
 	keyStore KeyStore
 }
+
+// ReadClientKey returns the content of gateway.client_key, which is a secret file.
+func (s GatewaySettings) ReadClientKey() ([]byte, error) { return s.keyStore.ReadSecret(s.ClientKey) }
 
 func loadSettings(path string, published Addresses, replicaCount int, parameters protocol.Parameters) (Settings, error) {
 	settings := Settings{Listen: ListenAddresses{
@@ -112,10 +120,11 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 	if err := cmp.Or(settings.validate(defaults, parameters), file.Keys.validate(), settings.History.complete(filepath.Dir(path))); err != nil {
 		return Settings{}, newInvalidFileError("%s: %w", path, err)
 	}
-	if settings.Gateway.TLSKey != "" {
-		settings.Gateway.keyStore = KeyStore{filepath.Dir(path)}
-	}
-	for _, file := range []*string{&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey, &settings.Gateway.CheckpointDirectory} {
+	settings.Gateway.keyStore = KeyStore{filepath.Dir(path)}
+	for _, file := range []*string{
+		&settings.Gateway.TLSCertificate, &settings.Gateway.TLSKey, &settings.Gateway.CheckpointDirectory,
+		&settings.Gateway.ClientCA, &settings.Gateway.ClientCertificate, &settings.Gateway.ClientKey,
+	} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -138,6 +147,12 @@ func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parame
 	}
 	if (s.Gateway.TLSCertificate == "") != (s.Gateway.TLSKey == "") {
 		return errors.New("gateway.tls_certificate and gateway.tls_key must be set together")
+	}
+	if s.Gateway.ClientCA != "" && s.Gateway.TLSCertificate == "" {
+		return errors.New("gateway.client_ca needs gateway.tls_certificate and gateway.tls_key")
+	}
+	if (s.Gateway.ClientCertificate == "") != (s.Gateway.ClientKey == "") {
+		return errors.New("gateway.client_certificate and gateway.client_key must be set together")
 	}
 	if s.Gateway.AccessLogFiles < 1 {
 		return fmt.Errorf("gateway.access_log_files is %d, expected at least 1", s.Gateway.AccessLogFiles)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -267,6 +268,8 @@ type Caller struct {
 	definition    *Definition
 	hash          config.Hex32
 	authenticator *Authenticator
+	// certificateExpiry is zero without a client certificate.
+	certificateExpiry time.Time
 }
 
 // HasScope reports whether the token had scope when the call began.
@@ -284,8 +287,12 @@ func (c *Caller) CheckToken(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if definition == nil || !slices.Equal(definition.Scopes, c.definition.Scopes) || !definition.Limits.isEqual(c.GetLimits()) {
+	if definition == nil || !definition.hasSamePermissions(c.definition) {
 		return cmp.Or(c.authenticator.explainExpiry(c.hash), fmt.Errorf("token %s was revoked, rotated or changed during the call", c.TokenName))
 	}
-	return nil
+	return c.checkCertificateExpiry()
+}
+
+func (d *Definition) hasSamePermissions(other *Definition) bool {
+	return d == other || slices.Equal(d.Scopes, other.Scopes) && reflect.DeepEqual(d.Limits, other.Limits) && reflect.DeepEqual(d.CertificateKey, other.CertificateKey)
 }

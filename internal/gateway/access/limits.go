@@ -64,8 +64,6 @@ func DecodeLimits(encoded string) (limits *Limits, _ error) {
 	return limits, nil
 }
 
-func (l *Limits) isEqual(other *Limits) bool { return l == other || l.Encode() == other.Encode() }
-
 // CheckTransfer returns an error, which begins with the name of a field, unless l allows transfer. l must not be nil.
 func (l *Limits) CheckTransfer(transfer *payment.Transfer, currency payment.Currency) error {
 	if l.MaxAmount != nil && transfer.Amount > *l.MaxAmount {

@@ -51,8 +51,10 @@ type Definition struct {
 
 // Restrictions are the optional parts of a token. Release v0.4.0 refuses a file that has one.
 type Restrictions struct {
-	Validity *Validity `toml:"validity,omitempty"`
-	Limits   *Limits   `toml:"limits,omitempty"`
+	// CertificateKey is the hash of the public key of the only client certificate that may use the token.
+	CertificateKey *config.Hex32 `toml:"certificate_key_sha256,omitempty"`
+	Validity       *Validity     `toml:"validity,omitempty"`
+	Limits         *Limits       `toml:"limits,omitempty"`
 }
 
 // normalize also validates the scopes and the restrictions.

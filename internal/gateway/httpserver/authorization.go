@@ -45,8 +45,11 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		return nil, refuseToken(writer,
 			`send the header "Authorization: Bearer TOKEN" with the content of gateway.token, or a token from "viewsync tokens create"`)
 	}
-	writer.tokenName, writer.caller = caller.TokenName, caller
 	writer.presentedTokenName = caller.TokenName
+	if err := caller.BindCertificate(request.TLS, s.Directory.Settings.Gateway.ClientCA != ""); err != nil {
+		return nil, refuseCaller(writer, err)
+	}
+	writer.tokenName, writer.caller = caller.TokenName, caller
 	if err := admitConnection(writer, request); err != nil {
 		return nil, err
 	}

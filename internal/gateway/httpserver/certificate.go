@@ -30,6 +30,8 @@ type certificateSource struct {
 	settings         config.GatewaySettings
 	invalid, renewal *health.Condition
 	current          atomic.Pointer[tls.Certificate]
+	// clientAuthorities is nil without gateway.client_ca.
+	clientAuthorities atomic.Pointer[x509.CertPool]
 	// getGatewayKey returns the key that the member's other gateways expect.
 	getGatewayKey func() ed25519.PrivateKey
 }
@@ -59,7 +61,40 @@ func (c *certificateSource) loadFiles() error {
 		return fmt.Errorf("load gateway.tls_certificate and gateway.tls_key: %w", err)
 	}
 	c.current.Store(&certificate)
+	return c.loadClientAuthorities()
+}
+
+func (c *certificateSource) loadClientAuthorities() error {
+	if c.settings.ClientCA == "" {
+		return nil
+	}
+	content, err := textfile.Read(c.settings.ClientCA)
+	if err != nil {
+		return fmt.Errorf("load gateway.client_ca: %w", err)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return fmt.Errorf("%w: gateway.client_ca %s holds no PEM certificate", config.ErrInvalidFile, c.settings.ClientCA)
+	}
+	c.clientAuthorities.Store(authorities)
 	return nil
+}
+
+// newTLSConfig admits a connection without a client certificate, because a standby authenticates with the gateway key.
+// authorizeCall refuses every token on such a connection.
+func (c *certificateSource) newTLSConfig() *tls.Config {
+	base := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: c.getCertificate, NextProtos: applicationProtocols}
+	if c.settings.ClientCA == "" {
+		return base
+	}
+	base.ClientAuth = tls.VerifyClientCertIfGiven
+	// Each new connection is verified against the current authorities.
+	base.SessionTicketsDisabled = true
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		current := base.Clone()
+		current.ClientCAs = c.clientAuthorities.Load()
+		return current, nil
+	}}
 }
 
 func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

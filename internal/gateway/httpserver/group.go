@@ -62,7 +62,7 @@ func (g *paymentGroup) authorizeAndServe(ctx context.Context) {
 	groupRoute := *g.route
 	groupRoute.serveAtPayer = nil
 	groupRoute.serve = g.servePayments
-	request := (&http.Request{Method: http.MethodPost, URL: &url.URL{Path: api.PaymentsPath, RawQuery: g.Query}, Header: g.Header}).WithContext(ctx)
+	request := (&http.Request{Method: http.MethodPost, URL: &url.URL{Path: api.PaymentsPath, RawQuery: g.Query}, Header: g.Header, TLS: g.TLS}).WithContext(ctx)
 	err := g.server.serveRoute(&groupRoute, &loggedWriter{ResponseWriter: newResponseBuffer(), request: request}, request)
 	if err == nil {
 		return

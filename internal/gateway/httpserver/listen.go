@@ -73,9 +73,7 @@ func bindListeners(parts *Config, idleGate *idlegate.Gate) (_ *listeners, err er
 	bound.apiConnections = listener.NewQueueing(poller.WrapListener(socket), func() int { return getLimits().GatewayConnections })
 	registerConnectionMetrics(parts.Health.Metrics, bound.apiConnections)
 	if bound.apiListener = bound.apiConnections; bound.certificates != nil {
-		bound.apiListener = tls.NewListener(newHandshakeListener(bound.apiConnections, idleGate), &tls.Config{
-			MinVersion: tls.VersionTLS12, GetCertificate: bound.certificates.getCertificate, NextProtos: applicationProtocols,
-		})
+		bound.apiListener = tls.NewListener(newHandshakeListener(bound.apiConnections, idleGate), bound.certificates.newTLSConfig())
 	}
 	if parts.AdminAddress != "" {
 		if socket, err = net.Listen("tcp", parts.AdminAddress); err != nil {

@@ -799,6 +799,8 @@ components:
         list of debtor accounts. A request with a new transfer beyond those gets 403 token_limit_exceeded and
         sends nothing; a transfer that is already saved, and any cancellation, get their outcome. Neither refusal
         says that an earlier request with the same IDs has not paid.
+        A gateway with the setting gateway.client_ca also requires a TLS client certificate, and a token may be bound
+        to one. A request without that certificate gets 401.
   parameters:
     timeout:
       name: timeout_ms

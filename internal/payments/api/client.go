@@ -54,19 +54,23 @@ func IsLoopback(address string) bool {
 }
 
 // NewClient returns a client of the gateway at baseURL or, if that is empty, at the address in the
-// member's directory. It trusts the system's roots and the certificate in the member's settings.
+// member's directory. It trusts the system's roots and the certificate in the member's settings, and presents
+// their client certificate.
 func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
 	token, err := directory.ReadGatewayToken()
 	if err != nil {
 		return nil, err
 	}
-	var tlsConfig *tls.Config
+	tlsConfig := &tls.Config{}
 	scheme := "http"
 	if path := directory.Settings.Gateway.TLSCertificate; path != "" {
 		scheme = "https"
 		if tlsConfig, err = newTLSConfig(path); err != nil {
 			return nil, err
 		}
+	}
+	if tlsConfig.Certificates, err = loadClientCertificates(directory.Settings.Gateway); err != nil {
+		return nil, err
 	}
 	return NewClientWithToken(cmp.Or(baseURL, scheme+"://"+GetDialAddress(directory.Settings.Listen.Gateway, "localhost")), token, tlsConfig)
 }
@@ -127,6 +131,19 @@ func newTLSConfig(certificatePath string) (*tls.Config, error) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", certificatePath)
 	}
 	return &tls.Config{RootCAs: roots}, nil
+}
+
+func loadClientCertificates(settings config.GatewaySettings) ([]tls.Certificate, error) {
+	if settings.ClientCertificate == "" {
+		return nil, nil
+	}
+	chain, chainError := textfile.Read(settings.ClientCertificate)
+	key, keyError := settings.ReadClientKey()
+	certificate, err := tls.X509KeyPair(chain, key)
+	if err := cmp.Or(chainError, keyError, err); err != nil {
+		return nil, fmt.Errorf("load the client certificate %s: %w", settings.ClientCertificate, err)
+	}
+	return []tls.Certificate{certificate}, nil
 }
 
 // Close closes the idle connections.

@@ -2,6 +2,7 @@ package poller
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"net"
 	"os"
@@ -17,6 +18,9 @@ type connection struct {
 	stream        net.Conn
 	socket        *socket
 	remoteAddress string
+	// tlsState is nil without TLS. chainHash identifies the verified client certificate, and is empty without one.
+	tlsState  *tls.ConnectionState
+	chainHash []byte
 
 	// mutex guards the remaining fields, and all use of stream.
 	mutex sync.Mutex

@@ -2,6 +2,7 @@ package poller
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -92,6 +93,7 @@ func (p *Poller) Adopt(writer http.ResponseWriter, request *http.Request, isElig
 	input, _ := buffered.Peek(buffered.Reader.Buffered()) // Those bytes are in the buffer.
 	adopted := &connection{
 		poller: p, stream: returned.Conn, socket: findSocket(returned.Conn), remoteAddress: request.RemoteAddr,
+		tlsState: request.TLS, chainHash: hashVerifiedChain(request.TLS),
 		input: slices.Concat(input, returned.input), waitStartTime: time.Now(), isNew: true,
 	}
 	adopted.mutex.Lock()
@@ -102,6 +104,17 @@ func (p *Poller) Adopt(writer http.ResponseWriter, request *http.Request, isElig
 	if !adopted.isWatched {
 		adopted.release()
 	}
+}
+
+func hashVerifiedChain(state *tls.ConnectionState) []byte {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return nil
+	}
+	hash := sha256.New()
+	for _, certificate := range state.VerifiedChains[0] {
+		hash.Write(certificate.Raw)
+	}
+	return hash.Sum(nil)
 }
 
 func (p *Poller) returnConnection(returned *returnedConnection) {

@@ -3,16 +3,20 @@ package poller
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"net/http"
 	"time"
 
 	"github.com/valyala/fasthttp"
 )
 
-// Group holds the requests of one tick that have the same query and the same values of Config.HeaderNames.
+// Group holds the requests of one tick that have the same query, the same values of Config.HeaderNames and the same
+// client certificate.
 type Group struct {
-	Query     string
-	Header    http.Header
+	Query  string
+	Header http.Header
+	// TLS is that of the first request.
+	TLS       *tls.ConnectionState
 	StartTime time.Time
 	Requests  []Request
 }
@@ -98,7 +102,7 @@ func (r *requestReader) parseRequest(origin *connection, input []byte, now time.
 		return resultIncomplete
 	}
 	message := bytes.Clone(input)
-	group := r.findGroup(query, now)
+	group := r.findGroup(origin, query, now)
 	group.Requests = append(group.Requests, Request{Body: message[len(message)-bodySize:], message: message, connection: origin})
 	return resultDelivered
 }
@@ -111,16 +115,17 @@ func (r *requestReader) hasSimpleFraming() bool {
 }
 
 // findGroup returns the group of the request in r.header, which it creates if necessary.
-func (r *requestReader) findGroup(query []byte, now time.Time) *Group {
+func (r *requestReader) findGroup(origin *connection, query []byte, now time.Time) *Group {
 	r.groupKey = append(r.groupKey[:0], query...)
 	for _, name := range r.config.HeaderNames {
 		r.groupKey = append(append(r.groupKey, '\n'), r.header.Peek(name)...)
 	}
+	r.groupKey = append(append(r.groupKey, '\n'), origin.chainHash...)
 	group := r.groups[string(r.groupKey)]
 	if group != nil {
 		return group
 	}
-	group = &Group{Query: string(query), Header: http.Header{}, StartTime: now}
+	group = &Group{Query: string(query), Header: http.Header{}, TLS: origin.tlsState, StartTime: now}
 	for _, name := range r.config.HeaderNames {
 		if value := r.header.Peek(name); len(value) > 0 {
 			group.Header[name] = []string{string(value)}

@@ -20,10 +20,10 @@ func newTestReader() *requestReader {
 
 func TestOnlyACompleteRequestIsDelivered(t *testing.T) {
 	reader := newTestReader()
-	require.Equal(t, reader.parseRequest(nil, []byte(validRequest[:len(validRequest)-1]), time.Time{}), resultIncomplete)
-	require.Equal(t, reader.parseRequest(nil, []byte(validRequest+"P"), time.Time{}), resultUnsupported)
+	require.Equal(t, reader.parseRequest(&connection{}, []byte(validRequest[:len(validRequest)-1]), time.Time{}), resultIncomplete)
+	require.Equal(t, reader.parseRequest(&connection{}, []byte(validRequest+"P"), time.Time{}), resultUnsupported)
 	require.Equal(t, len(reader.groups), 0)
-	require.Equal(t, reader.parseRequest(nil, []byte(validRequest), time.Time{}), resultDelivered)
+	require.Equal(t, reader.parseRequest(&connection{}, []byte(validRequest), time.Time{}), resultDelivered)
 	require.Equal(t, len(reader.groups), 1)
 }
 
@@ -42,7 +42,7 @@ func FuzzDeliveredRequestEqualsNetHTTP(f *testing.F) {
 	f.Add([]byte(strings.ReplaceAll(validRequest, "\r", "")))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := newTestReader()
-		if reader.parseRequest(nil, input, time.Time{}) != resultDelivered {
+		if reader.parseRequest(&connection{}, input, time.Time{}) != resultDelivered {
 			return
 		}
 		// As RFC 9112 allows, the http.Server also skips line breaks after a POST.
