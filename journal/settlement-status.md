@@ -27,3 +27,13 @@ Byzantine answers to this query can hide a halt but cannot report that payments 
 
 A restarted replica does not vote until it reaches a quorum. With 20 of 31 running, none was available, and the status said that 21 were
 missing. While fewer than a quorum are reachable, it now counts and names only the unreachable ones.
+
+## The start and the end of a halt
+
+A commit within the last window counted as proof that payments settle. For the first second of a halt, the page therefore said "Yes, through
+other replicas" and sent the operator to their own network. Without a quorum of its own, a replica now counts only blocks beyond the position that it
+saw two samples after the loss. The price is that a replica which is really cut off from some peers says "unknown" for half a second.
+
+As a halt ends, a quorum is reachable before it has a leader, and its voters start voting one by one. The halt now lasts while the replica is blocked and
+the gateway still finds one, and for two windows (`quorum_forming`) the page names no member. A voter that is paused, and not disconnected, is still
+noticed only once its claim is a window old.

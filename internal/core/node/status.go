@@ -136,6 +136,8 @@ func (n *Node) getState() (State, string) {
 		return StateStarting, "waiting for a quorum to confirm that the disk is current"
 	case n.startup.IsVerifyingGenesis():
 		return StateStarting, "the directory was copied or changed before setup join, or an earlier release ran setup keys; waiting for every voter to confirm that the cluster is new, or for a block"
+	case !n.startup.IsCaughtUp() && !n.peers.IsQuorumReachable():
+		return StateSyncing, "waiting for a quorum to confirm the latest block"
 	case !n.startup.IsCaughtUp() || n.chain.IsBehind():
 		return StateSyncing, "catching up with the committed blocks"
 	case n.startup.Phase() == safety.PhaseRecovering:

@@ -120,7 +120,7 @@ func (e *Elector) checkPayer() error {
 		}
 	}
 	if err == nil && e.diagnosis.pollFailure != nil {
-		return fmt.Errorf("the gateway reaches too few replicas that have caught up: %w", e.diagnosis.pollFailure)
+		return fmt.Errorf("the gateway reaches too few replicas that can confirm the latest block: %w", e.diagnosis.pollFailure)
 	}
 	return err
 }

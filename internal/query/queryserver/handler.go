@@ -16,7 +16,10 @@ import (
 // governanceQueryCost is high because execution waits for such a query.
 const governanceQueryCost = 256 << 10
 
-var errCatchingUp = errors.New("the replica is catching up")
+var (
+	errCatchingUp = errors.New("the replica is catching up")
+	errNoQuorum   = errors.New("the replica has no quorum, so it cannot confirm that it has the latest block")
+)
 
 // HandlerConfig is what a Handler needs of its replica.
 type HandlerConfig struct {
@@ -102,7 +105,7 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 		return response, nil
 	}
 	if request.Epoch > epochs.Latest().Epoch {
-		return nil, errCatchingUp
+		return nil, h.explainLag()
 	}
 	if key.IsParticipant() {
 		scan.progress = h.progress.getProgress(&h.config, getRequiredSequence(request))
@@ -149,7 +152,7 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 		return h.listings.readPage(h.config.ListState, request.Listing, request.Index)
 	case query.KindGovernance:
 		if !h.hasExecuted(scan, committee, request.First) {
-			return nil, errCatchingUp
+			return nil, h.explainLag()
 		}
 		answer, err := h.config.QueryGovernance(committee.ClientKeys[key].Member, request.Payload)
 		scan.bytesRead += len(answer) + governanceQueryCost
@@ -166,10 +169,18 @@ func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *pro
 	return nil, fmt.Errorf("query kind %d is unknown", request.Kind)
 }
 
+// explainLag returns why the replica cannot answer for the latest block.
+func (h *Handler) explainLag() error {
+	if h.config.HasQuorum != nil && !h.config.HasQuorum() {
+		return errNoQuorum
+	}
+	return errCatchingUp
+}
+
 func (h *Handler) readLastExecuted() (*query.StateAnswer, error) {
 	sequence, hasCaughtUp := h.config.GetLastExecuted()
 	if !hasCaughtUp {
-		return nil, errCatchingUp
+		return nil, h.explainLag()
 	}
 	return &query.StateAnswer{Sequence: sequence, IsError: h.config.IsVoting != nil && !h.config.IsVoting()}, nil
 }
@@ -182,7 +193,7 @@ func (h *Handler) hasExecuted(scan *scanner, committee *protocol.Committee, firs
 
 func (h *Handler) readState(scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) (*query.StateAnswer, error) {
 	if !h.hasExecuted(scan, committee, request.First) {
-		return nil, errCatchingUp
+		return nil, h.explainLag()
 	}
 	answer := h.config.QueryApplication(key, request.Payload)
 	if scan.bytesRead += len(answer.Data); request.Kind == query.KindApplicationData {

@@ -60,7 +60,7 @@ func (h *Handler) readLinkedHistory(ctx context.Context, scan *scanner, member p
 	}
 	first, page := max(request.First, 1), &query.LinkedHistory{Last: min(request.Last, logged, executed)}
 	if !hasCaughtUp || page.Last < request.Last && request.Kind == query.KindLinkedHistoryDigest {
-		return nil, errCatchingUp
+		return nil, h.explainLag()
 	}
 	if page.Last < first {
 		return page, nil
@@ -117,7 +117,7 @@ func (s *scanner) findLinkedBlock(ctx context.Context, member protocol.MemberID,
 
 func (h *Handler) readParticipants(scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) (*query.ParticipantPage, error) {
 	if !h.hasExecuted(scan, committee, request.First) {
-		return nil, errCatchingUp
+		return nil, h.explainLag()
 	}
 	var entries []*protocol.Participant
 	if h.config.GetParticipants != nil {

@@ -44,6 +44,7 @@ type Monitor struct {
 	lastCommitted      uint64
 	hasQuorum          bool
 	clientOrdering     query.Ordering
+	transition         quorumTransition
 }
 
 // NewMonitor returns a Monitor of the status that getRawStatus returns. A replica is unreachable if
@@ -100,6 +101,7 @@ func (m *Monitor) GetStatus() Status {
 		required = m.positions[0]
 	}
 	wasBlocked, clientOrdering := m.blockedSampleCount > samplesPerWindow && status.LastCommitted == m.lastCommitted, m.clientOrdering
+	transition := m.transition
 	m.mutex.Unlock()
 
 	for index := range status.Replicas {
@@ -118,9 +120,11 @@ func (m *Monitor) GetStatus() Status {
 	status.CanRestart = status.CountAvailableWithout(status.ID) >= status.Quorum
 	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
 	// A replica that is starting, or that catches up from a few peers, also advances during a halt.
-	hasAdvanced := current.sequence > required.sequence &&
+	hasAdvanced := current.sequence > required.sequence && (status.QuorumMargin >= 0 || transition.hasAdvancedWithoutQuorum(current.sequence)) &&
 		(status.State == StateActive || status.State != StateStarting && status.ReachableCount > status.MaxFaulty+1)
-	status.Settlement = getSettlement(&status, hasAdvanced, wasBlocked && isBlocked(&status), clientOrdering)
+	isStalled := (wasBlocked || clientOrdering == query.OrderingHalted) && isBlocked(&status)
+	status.Settlement = getSettlement(&status, hasAdvanced, isStalled, clientOrdering)
+	status.IsQuorumForming = status.ReachableCount >= status.Quorum && transition.formingSampleCount > 0
 	return status
 }
 

@@ -114,6 +114,17 @@ func newPageHandlerWithOrdering(ordering query.Ordering, change func(*Status)) h
 	return NewHandler(Config{Health: health.NewRegistry(slog.New(slog.DiscardHandler)), Monitor: monitor})
 }
 
+// newFormingPageHandler serves a status in which the fifth voter has just connected, and does not vote yet.
+func newFormingPageHandler() http.Handler {
+	firstMissingID := 4
+	handler := newPageHandler(func(s *Status) {
+		s.Replicas[4].Claim.Voting = false
+		disconnectFrom(s, firstMissingID, true)
+	})
+	firstMissingID = 5
+	return handler
+}
+
 // newFailingPageHandler serves a healthy status three times, and then lets fail answer.
 func newFailingPageHandler(fail http.HandlerFunc) http.Handler {
 	var pollCount atomic.Int64
@@ -158,6 +169,8 @@ func TestPageAnswersOnlyWhatItKnows(t *testing.T) {
 			s.State, s.Reason, s.ProtocolVersion = StateStarting, "reading the data directory", 0
 			disconnectFrom(s, 1, false)
 		}), "Unknown|Unknown|Unknown|", "This replica is starting: reading the data directory"},
+		"two of seven":   {newPageHandler(func(s *Status) { disconnectFrom(s, 2, true) }), "Unknown|Unknown|5 members|", "At least 3 more must connect."},
+		"quorum forming": {newFormingPageHandler(), "Unknown|Unknown|Unknown|", "The replicas have just connected"},
 		"gateway stuck": {newPageHandler(func(s *Status) {
 			s.Problems = []health.Problem{{Name: "gateway_outbox_failed", Severity: health.Critical, Cause: "no space left"}}
 		}), "Not ours|Yes|Your own operators|", "no space left"},

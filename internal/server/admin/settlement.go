@@ -20,6 +20,7 @@ func (m *Monitor) HasQuorum() bool {
 func (m *Monitor) recordProgress(status *Status) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.transition.addSample(status)
 	if m.blockedSampleCount++; !isBlocked(status) || status.LastCommitted != m.lastCommitted {
 		m.blockedSampleCount = 0
 	}
@@ -47,7 +48,8 @@ func isOrderingImpossible(status *Status) bool {
 }
 
 // getSettlement returns Status.Settlement. hasAdvanced means that the cluster has committed within the last window,
-// and isStalled that isBlocked has held throughout it. See journal/settlement-status.md.
+// and isStalled that isBlocked has held throughout it, or holds during a halt that the gateway has found.
+// See journal/settlement-status.md.
 func getSettlement(status *Status, hasAdvanced, isStalled bool, clientOrdering query.Ordering) string {
 	switch {
 	case hasAdvanced || status.QuorumMargin >= 0 && !isStalled || clientOrdering == query.OrderingRunning:

@@ -21,16 +21,17 @@ export function describeGateway(status) {
   return problems.length > 0 ? "needs attention" : "ready";
 }
 
+const describeShortfall = (status) => (isQuorumReachable(status) ? "" : ` At least ${status.quorum - status.reachable_count} more must connect.`);
+
 function describeHalt(status) {
-  if (!isQuorumReachable(status)) return `Only ${describeCounts(status)} At least ${status.quorum - status.reachable_count} more must connect.`;
-  if (status.quorum_margin < 0) return `Only ${describeCounts(status)}`;
+  if (status.quorum_margin < 0) return `Only ${describeCounts(status)}${describeShortfall(status)}`;
   return status.state === "view_change" ? "The cluster is waiting for a new leader." : "No replica gets its requests ordered.";
 }
 
 function describeUncertainty(status) {
   if (status.protocol_version === 0) return `This replica is starting: ${status.reason}.`;
   if (status.quorum_margin >= 0) return "This replica hears a quorum, but its requests are not being ordered.";
-  return `This replica hears too few of the others: ${describeCounts(status)} It may be cut off, or they may be down.`;
+  return `This replica hears too few of the others: ${describeCounts(status)}${describeShortfall(status)} It may be cut off, or they may be down.`;
 }
 
 function answerSettlement(status) {
@@ -57,6 +58,7 @@ function answerContact(status) {
   const others = members.filter(({ id }) => id !== status.id);
   const lines = others.map((replica) => `${replica.name}: ${describeCondition(replica)}`);
   const severity = status.settlement === "halted" ? "critical" : "warning";
+  if (status.quorum_forming && members.length > 0 && !members.some(({ equivocated }) => equivocated)) return unknownAnswer("The replicas have just connected. Wait a moment.");
   if (isOwnFault || others.length < members.length) return [severity, "Your own operators", ["Check this replica's network and problems first.", ...lines].join("\n")];
   if (others.length > 0) return [severity, others.length === 1 ? "1 member" : `${others.length} members`, lines.join("\n")];
   if (status.settlement === "running") return ["good", "Nobody", "Every voting member is available."];
