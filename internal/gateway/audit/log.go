@@ -152,9 +152,9 @@ func (l *Log) Run(ctx context.Context) {
 }
 
 func (l *Log) writeRefusals(ctx context.Context) {
-	entries := make([]Entry, len(l.refusals))
-	for index := range entries {
-		entries[index] = <-l.refusals
+	var entries []Entry
+	for range len(l.refusals) {
+		entries = append(entries, <-l.refusals)
 	}
 	queuedCount, omittedCount := int64(len(entries)), l.omittedCount.Swap(0)
 	if omittedCount > 0 {
