@@ -94,7 +94,7 @@ func TestPayeeGetsAReceiptWithAScopedToken(t *testing.T) {
 	c.runCommand(1, line+writeTemporaryFile(t, c.runCommand(1, "tokens rotate accounting")))
 	requireFailure(t, "unauthorized", c.getArguments(1, line+tokenPath)...)
 	c.runCommand(1, "tokens revoke gateway.token")
-	require.Equal(t, strings.Join(strings.Fields(strings.SplitN(c.runCommand(1, "tokens list"), "\n", 2)[1]), " "), "accounting read-own -")
+	require.Equal(t, strings.Join(strings.Fields(strings.SplitN(c.runCommand(1, "tokens list"), "\n", 2)[1]), " "), "accounting read-own - - - - -")
 }
 
 func TestNodeExample(t *testing.T) {
