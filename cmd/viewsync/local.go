@@ -29,7 +29,7 @@ func newLocalCommand() *cobra.Command {
 		Long: `Run every replica of DIR as its own process until interrupted. If DIR has no cluster, it is first
 initialized as by "viewsync init"; otherwise the other flags must match it. Replica i logs to
 DIR/replica-<i>.log. A replica that is killed stays down until you start it with "viewsync replica".
-The gateways of the participants run in this process.`,
+The gateways of the participants run in further processes, 100 in each.`,
 		Example: `  viewsync local --dir cluster
   viewsync local --dir cluster31 --replicas 31 --account-count 3000000 --base-port 8000`,
 		Args: cobra.NoArgs,
@@ -124,12 +124,12 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 		}
 		return err
 	}
-	participants, err := startLocalParticipants(ctx, directory, cluster.Config, progress)
+	participants, err := startLocalGateways(directory, cluster.Config, progress)
 	if err != nil {
 		return err
 	}
 	defer participants.Close()
-	if err := errors.Join(cluster.Start(observers...), printLocalCluster(output, cluster, participants)); err != nil {
+	if err := errors.Join(cluster.Start(observers...), printLocalCluster(output, cluster)); err != nil {
 		return err
 	}
 	for runningCount := len(ids); runningCount > 0; runningCount-- {
@@ -143,7 +143,7 @@ func runLocalCluster(ctx context.Context, directory string, output, progress io.
 	return errors.New("every replica has exited")
 }
 
-func printLocalCluster(output io.Writer, cluster *localcluster.Cluster, participants *localParticipants) error {
+func printLocalCluster(output io.Writer, cluster *localcluster.Cluster) error {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "ID\tPID\tGATEWAY\tSTATUS PAGE\tLOG")
 	for _, id := range cluster.ListRunning() {
@@ -151,7 +151,7 @@ func printLocalCluster(output io.Writer, cluster *localcluster.Cluster, particip
 		fmt.Fprintf(table, "%d\t%d\thttp://%s\thttp://%s\t%s\n",
 			id, cluster.GetPID(id), replica.GatewayAddress, replica.AdminAddress, cluster.GetLogPath(id))
 	}
-	participants.printSummary(table)
+	printLocalGateways(table, cluster.Directory, cluster.Config)
 	fmt.Fprintf(table, "\nThe cluster is ready. Inspect it with: viewsync status --dir %s\nPress Ctrl-C to stop it.\n", cluster.Directory)
 	return table.Flush()
 }

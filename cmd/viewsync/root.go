@@ -38,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		newKeysCommand(),
 		newLiquidityCommand(),
 		newLocalCommand(),
+		newLocalGatewaysCommand(),
 		newMembersCommand(),
 		newPositionCommand(),
 		newPruneCommand(),

@@ -19,19 +19,20 @@ type proxy struct {
 	connections  sync.Map
 }
 
-// startProxy returns a copy of cluster whose client addresses are those of the proxy.
-func startProxy(t *testing.T, cluster *config.Cluster) (*proxy, *config.Cluster) {
-	p, proxied := &proxy{}, *cluster
-	proxied.Replicas = nil
+// isBehindProxy selects 30% of the participants.
+func isBehindProxy(participantIndex int) bool { return participantIndex%10 < 3 }
+
+// startProxy also returns the address that replaces the client address of each replica.
+func startProxy(t *testing.T, cluster *config.Cluster) (_ *proxy, addresses []string) {
+	p := &proxy{}
 	for _, replica := range cluster.Replicas {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		go p.acceptConnections(listener, replica.ClientAddress)
-		replica.ClientAddress = listener.Addr().String()
-		proxied.Replicas = append(proxied.Replicas, replica)
+		addresses = append(addresses, listener.Addr().String())
 	}
-	return p, &proxied
+	return p, addresses
 }
 
 func (p *proxy) acceptConnections(listener net.Listener, target string) {

@@ -26,13 +26,18 @@ const (
 	hiddenPaymentMessage, forgedReplyMessage = "hid a payment", "forged a reply"
 )
 
-// TestMain runs a replica if it has the arguments of getReplicaCommand.
+// TestMain runs a replica or a group of gateways if it has the arguments of getReplicaCommand or getGatewayCommand.
 func TestMain(m *testing.M) {
-	if len(os.Args) != 3 || os.Args[1] != correctReplica && os.Args[1] != byzantineReplica {
+	var err error
+	switch {
+	case len(os.Args) == 3 && (os.Args[1] == correctReplica || os.Args[1] == byzantineReplica):
+		err = runReplica(os.Args[2], os.Args[1] == byzantineReplica)
+	case len(os.Args) > 4 && os.Args[1] == gatewayGroup:
+		err = runGatewayGroup(os.Args[2], os.Args[3], os.Args[4:])
+	default:
 		m.Run()
-		return
 	}
-	if err := runReplica(os.Args[2], os.Args[1] == byzantineReplica); err != nil {
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

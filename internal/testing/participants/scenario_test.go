@@ -8,7 +8,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -20,13 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/gateway"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
-	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/localcluster"
+	"mirova.example/viewsync/internal/tools/localgateways"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
 )
@@ -56,7 +54,7 @@ type expectedPayment struct {
 	answerTime   time.Time
 }
 
-// member is one participant, with its gateway in this process.
+// member is one participant, with the clients of its gateway.
 type member struct {
 	id       int
 	account  string
@@ -94,28 +92,21 @@ func startScenario(t *testing.T) *scenario {
 	require.NoError(t, err)
 
 	s := &scenario{T: t, cluster: cluster.Cluster}
-	var proxied *config.Cluster
-	s.proxy, proxied = startProxy(t, cluster.Config)
-	var gateways errgroup.Group
-	t.Cleanup(func() { require.NoError(t, gateways.Wait()) })
+	var proxyAddresses []string
+	s.proxy, proxyAddresses = startProxy(t, cluster.Config)
+	gateways, err := localgateways.Start(cluster.Directory, cluster.Config, getGatewayCommand(cluster.Directory, proxyAddresses), t.Output())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, gateways.Close()) })
 	for index, participant := range cluster.Config.Participants {
-		m := &member{id: participant.ID, account: payment.GenerateAccount(participant.ID, int(options.AccountCount)).ID, isCut: index%10 < 3}
-		known := cluster.Config
-		if m.isCut {
-			known = proxied
-		}
-		gateways.Go(s.startGateway(m, known))
+		m := &member{id: participant.ID, account: payment.GenerateAccount(participant.ID, int(options.AccountCount)).ID, isCut: isBehindProxy(index)}
+		s.openClients(m)
 		s.members = append(s.members, m)
 	}
 	return s
 }
 
-// startGateway returns the function that runs it until the test ends.
-func (s *scenario) startGateway(m *member, known *config.Cluster) func() error {
-	directory, err := config.LoadDirectoryForCluster(known.GetGenesisMemberPath(s.cluster.Directory, m.id), known)
-	require.NoError(s, err)
-	logger := slog.New(slog.DiscardHandler)
-	bound, err := gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger)})
+func (s *scenario) openClients(m *member) {
+	directory, err := config.LoadDirectoryForCluster(s.cluster.Config.GetGenesisMemberPath(s.cluster.Directory, m.id), s.cluster.Config)
 	require.NoError(s, err)
 	token, err := directory.ReadGatewayToken()
 	require.NoError(s, err)
@@ -124,7 +115,6 @@ func (s *scenario) startGateway(m *member, known *config.Cluster) func() error {
 	m.stream, err = api.NewClient(directory, "")
 	require.NoError(s, err)
 	s.Cleanup(m.payments.Close)
-	return func() error { return bound.Run(s.Context()) }
 }
 
 var euro, _ = payment.LookupCurrency("EUR")
