@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,13 +20,9 @@ import (
 // routePeerLinks makes each replica dial each peer at the address that getAddress returns.
 func routePeerLinks(t *testing.T, cluster *localcluster.Cluster, getAddress func(network.Link) string) {
 	for _, id := range cluster.ListIDs() {
-		routed, path := *cluster.Config, filepath.Join(config.GetReplicaPath(cluster.Directory, id), config.ClusterFileName)
-		routed.Replicas = slices.Clone(routed.Replicas)
-		for peer := range routed.Replicas {
-			routed.Replicas[peer].PeerAddress = getAddress(network.Link{From: id, To: peer})
-		}
-		require.NoError(t, os.Remove(path))
-		require.NoError(t, routed.Write(path))
+		require.NoError(t, localcluster.RewriteAddresses(config.GetReplicaPath(cluster.Directory, id), func(peer *config.Replica) {
+			peer.PeerAddress = getAddress(network.Link{From: id, To: peer.ID})
+		}))
 	}
 }
 

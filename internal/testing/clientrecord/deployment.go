@@ -17,6 +17,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/tools/localcluster"
+	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	accountCount = 1000
 	dayLength    = time.Second
 	windowDays   = 2
+	// participantPortBlockCount covers the gateway addresses that init gives to participants, after those of the replicas.
+	participantPortBlockCount = 1
 )
 
 // deployment is a cluster, and the separate gateway processes of member 0. One goroutine at a time controls its processes.
@@ -34,17 +37,20 @@ type deployment struct {
 	cluster         *localcluster.Cluster
 	replicaBinaries [replicaCount]string
 	gateways        [gatewayCount]*gatewayProcess
-	// secondGateways are those of member 1, if Options.hasSecondBank is set.
+	// secondGateways are those of member 1, if Options.isInstant is set.
 	secondGateways  [gatewayCount]*gatewayProcess
 	ports           *localcluster.PortReservation
 	memberDirectory string
 	token           string
+	partitions      partitionProxies
+	// firstMember is the member number of bank 0.
+	firstMember int
 }
 
 // start creates and starts the deployment of options. The caller must call Close, also after an error.
 func (d *deployment) start(ctx context.Context, options *Options) error {
 	var err error
-	d.ports, err = localcluster.ReservePorts(replicaCount + bankCount*gatewayCount)
+	d.ports, err = localcluster.ReservePorts(replicaCount + bankCount*gatewayCount + participantPortBlockCount)
 	if err != nil {
 		return err
 	}
@@ -55,14 +61,18 @@ func (d *deployment) start(ctx context.Context, options *Options) error {
 		return err
 	}
 	d.token = d.gateways[0].token
-	if options.hasSecondBank {
+	if options.isInstant {
 		return d.startGateways(options, 1)
 	}
 	return nil
 }
 
-func (d *deployment) getMemberDirectory(member int) string {
-	return config.GetReplicaPath(d.cluster.Directory, member)
+func (d *deployment) getMemberDirectory(bank int) string {
+	return d.cluster.Config.GetGenesisMemberPath(d.cluster.Directory, d.firstMember+bank)
+}
+
+func (d *deployment) getBankAccount(bank int) payment.Account {
+	return payment.GenerateAccount(d.firstMember+bank, d.cluster.Config.CountGenesisMembers())
 }
 
 func (d *deployment) listGateways(member int) []*gatewayProcess {
@@ -77,7 +87,7 @@ func (d *deployment) startGateways(options *Options, member int) error {
 	for index := range gatewayCount {
 		const portsPerProcess = 4
 		number := member*gatewayCount + index
-		port := d.ports.BasePort + portsPerProcess*(replicaCount+number)
+		port := d.ports.BasePort + portsPerProcess*(replicaCount+participantPortBlockCount+number)
 		gateway := &gatewayProcess{
 			binary:    options.selectBinary(index < options.Builds.ReleasedGatewayCount),
 			directory: filepath.Join(options.Directory, fmt.Sprint("gateway-", number)),
@@ -86,8 +96,13 @@ func (d *deployment) startGateways(options *Options, member int) error {
 			token:     strings.TrimSpace(string(token)),
 		}
 		d.listGateways(member)[index] = gateway
-		if err := gateway.createDirectory(d.getMemberDirectory(member)); err != nil {
+		if err := gateway.createDirectory(d.getMemberDirectory(member), options.HasParticipants); err != nil {
 			return err
+		}
+		if options.isInstant {
+			if err := d.partitions.routeGateway(gateway.directory, member); err != nil {
+				return err
+			}
 		}
 		if err := gateway.start(); err != nil {
 			return err
@@ -102,9 +117,18 @@ func (d *deployment) startReplicas(ctx context.Context, options *Options) error 
 	}
 	root := filepath.Join(options.Directory, "cluster")
 	d.memberDirectory = config.GetReplicaPath(root, 0)
-	_, err := runProgram(ctx, d.replicaBinaries[0], "init", "--dir", root, fmt.Sprint("--replicas=", replicaCount),
-		fmt.Sprint("--base-port=", d.ports.BasePort), fmt.Sprint("--account-count=", accountCount),
-		fmt.Sprint("--business-day-length=", dayLength), fmt.Sprint("--duplicate-window-days=", windowDays))
+	arguments := []string{
+		"init", "--dir", root, fmt.Sprint("--replicas=", replicaCount), fmt.Sprint("--base-port=", d.ports.BasePort), fmt.Sprint("--account-count=", accountCount),
+		fmt.Sprint("--business-day-length=", dayLength), fmt.Sprint("--duplicate-window-days=", windowDays),
+	}
+	if options.HasParticipants {
+		arguments = append(arguments, fmt.Sprint("--participants=", bankCount))
+		d.firstMember = replicaCount
+	}
+	_, err := runProgram(ctx, d.replicaBinaries[0], arguments...)
+	if err == nil && options.isInstant {
+		err = d.partitions.start(ctx, root, d.ports.BasePort)
+	}
 	if err != nil {
 		return err
 	}
@@ -138,7 +162,7 @@ func (d *deployment) Close() error {
 	if d.ports != nil {
 		d.ports.Release()
 	}
-	return err
+	return errors.Join(err, d.partitions.Close())
 }
 
 // gatewayProcess is a gateway with a directory of its own.
@@ -154,11 +178,15 @@ type gatewayProcess struct {
 
 func (g *gatewayProcess) String() string { return filepath.Base(g.directory) }
 
-func (g *gatewayProcess) createDirectory(memberDirectory string) error {
+func (g *gatewayProcess) createDirectory(memberDirectory string, isParticipant bool) error {
 	if err := os.Mkdir(g.directory, 0o700); err != nil {
 		return err
 	}
-	for _, name := range []string{config.ClusterFileName, config.DescriptorFileName, config.GatewayKeyFileName, config.GatewayTokenFileName} {
+	names := []string{config.ClusterFileName, config.DescriptorFileName, config.GatewayKeyFileName, config.GatewayTokenFileName}
+	if isParticipant {
+		names = append(names, config.ParticipantFileName)
+	}
+	for _, name := range names {
 		content, err := os.ReadFile(filepath.Join(memberDirectory, name))
 		if err != nil {
 			return err

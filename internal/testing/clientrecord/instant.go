@@ -74,6 +74,8 @@ type InstantDecision struct {
 type InstantRecord struct {
 	Banks  [bankCount]BankRecord
 	Faults []Fault
+	// HasParticipants is that of Options.
+	HasParticipants bool
 }
 
 // BankRecord is what one bank has sent and learned.
@@ -107,21 +109,19 @@ type bank struct {
 	record *BankRecord
 }
 
-func getBankAccount(member int) payment.Account { return payment.GenerateAccount(member, replicaCount) }
-
 // drawCustomerAccount returns an ID that debits and credits getBankAccount(member).
-func drawCustomerAccount(random *rand.Rand, member int) string {
+func (d *deployment) drawCustomerAccount(random *rand.Rand, member int) string {
 	if random.IntN(2) == 0 {
-		return getBankAccount(member).ID
+		return d.getBankAccount(member).ID
 	}
 	return payment.NewIBAN("DE", fmt.Sprintf("%s%010d", bankCodes[member][2:], random.Uint32()))
 }
 
-// RunInstant is Run for two banks that each have payerCount concurrent payments. The gateways of both suffer faults, and
-// each bank rotates its keys once.
+// RunInstant is Run for two banks that each have payerCount concurrent payments. The gateways of both suffer faults, the
+// network is partitioned, and each bank rotates its keys once.
 func RunInstant(ctx context.Context, options Options, payerCount int) (*InstantRecord, error) {
-	options.hasSecondBank = true
-	e, record := newEnvironment(options), &InstantRecord{}
+	options.isInstant = true
+	e, record := newEnvironment(options), &InstantRecord{HasParticipants: options.HasParticipants}
 	err := e.startDeployment(ctx)
 	if err == nil {
 		err = e.runBanks(ctx, record, payerCount)
@@ -133,14 +133,14 @@ func RunInstant(ctx context.Context, options Options, payerCount int) (*InstantR
 func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payerCount int) error {
 	var banks [bankCount]*bank
 	for member := range banks {
-		record.Banks[member] = BankRecord{Payments: map[string]InstantPayment{}, Details: map[string][]PrivateDetails{}, OpeningBalance: getBankAccount(member).Balance}
+		record.Banks[member] = BankRecord{Payments: map[string]InstantPayment{}, Details: map[string][]PrivateDetails{}, OpeningBalance: e.deployment.getBankAccount(member).Balance}
 		b := &bank{environment: e, member: member, gateways: e.deployment.listGateways(member), random: e.newRandom(), record: &record.Banks[member]}
 		banks[member] = b
 		if err := retryUntilSuccess(ctx, func() error {
 			// The timeout skips the wait for other gateways, so the first payments may have to be encrypted again.
 			mappingPath := "/v1/bank-codes/" + bankCodes[member] + "?timeout_ms=300"
 			return errors.Join(b.sendJSON(ctx, http.MethodPut, "/v1/acceptance", map[string]string{"mode": "manual"}, nil),
-				b.sendJSON(ctx, http.MethodPut, mappingPath, map[string]string{"settlement_account": getBankAccount(member).ID}, nil))
+				b.sendJSON(ctx, http.MethodPut, mappingPath, map[string]string{"settlement_account": e.deployment.getBankAccount(member).ID}, nil))
 		}); err != nil {
 			return err
 		}
@@ -171,6 +171,8 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 			payers.Go(func() error { return b.makePayments(ctx, index, random) })
 		}
 	}
+	partitionRandom := e.newRandom()
+	injectors.Go(func() error { return e.injectPartitions(ctx, partitionRandom) })
 	err := injectors.Wait()
 	endFaultPhase()
 	err = errors.Join(err, payers.Wait())
@@ -258,7 +260,7 @@ func (b *bank) makePayments(ctx context.Context, payerIndex int, random *rand.Ra
 	for number := 0; b.faultPhase.Err() == nil; number++ {
 		sent := InstantPayment{RequiresAcceptance: true, Payment: Payment{
 			ID: fmt.Sprintf("%d-%d-%d", b.member, payerIndex, number), Amount: fmt.Sprintf("%d.%02d", 1+random.IntN(9), random.IntN(100)),
-			Debtor: drawCustomerAccount(random, b.member), Creditor: drawCustomerAccount(random, 1-b.member), Reference: fmt.Sprint("invoice ", number),
+			Debtor: b.deployment.drawCustomerAccount(random, b.member), Creditor: b.deployment.drawCustomerAccount(random, 1-b.member), Reference: fmt.Sprint("invoice ", number),
 		}}
 		sent.DebtorName = fmt.Sprint("Customer ", random.IntN(1000))
 		sent.ExpiresAt = time.Now().Add(minInstantTimeout + drawDuration(random, maxInstantTimeout-minInstantTimeout)).Truncate(time.Millisecond)
@@ -394,7 +396,7 @@ func (b *bank) waitUntilNoReservationIsLeft(ctx context.Context) error {
 
 func (b *bank) readClosingState(ctx context.Context) (err error) {
 	var account struct{ Balance string }
-	if err := b.sendJSON(ctx, http.MethodGet, "/v1/accounts/"+getBankAccount(b.member).ID, nil, &account); err != nil {
+	if err := b.sendJSON(ctx, http.MethodGet, "/v1/accounts/"+b.deployment.getBankAccount(b.member).ID, nil, &account); err != nil {
 		return err
 	}
 	b.record.ClosingBalance, err = parseAmount(account.Balance)

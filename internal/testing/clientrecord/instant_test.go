@@ -12,10 +12,18 @@ import (
 )
 
 func TestInstantPromisesHoldUnderFaults(t *testing.T) {
+	testInstantPromises(t, false)
+}
+
+func TestInstantPromisesHoldForParticipants(t *testing.T) {
+	testInstantPromises(t, true)
+}
+
+func testInstantPromises(t *testing.T, hasParticipants bool) {
 	t.Parallel()
 	testName := t.Name()
 	for offset := range *seedCountFlag {
-		options := Options{Seed: *seedFlag + offset, Binary: getBinary(t), Duration: *durationFlag}
+		options := Options{Seed: *seedFlag + offset, Binary: getBinary(t), Duration: *durationFlag, HasParticipants: hasParticipants}
 		t.Run(fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
 			options.Directory = createRunDirectory(t, testName, &options)
 			record, err := RunInstant(t.Context(), options, 2**clientsFlag)
@@ -56,13 +64,16 @@ func requireInstantCases(t *testing.T, record *InstantRecord) {
 
 // requireCheckFindsCorruption breaks each promise in a copy of record, which has a settled payment.
 func requireCheckFindsCorruption(t *testing.T, record *InstantRecord) {
-	settledIndex := slices.IndexFunc(record.Banks[0].Followed, func(final InstantOutcome) bool { return final.Status == "settled" })
+	isSettled := func(final InstantOutcome) bool { return final.Status == "settled" }
+	settledIndex := slices.IndexFunc(record.Banks[0].Followed, isSettled)
 	for promise, corrupt := range map[string]func(first, second *BankRecord){
-		PromiseOneFinalOutcome:  func(first, _ *BankRecord) { first.Followed = append(first.Followed, first.Followed[settledIndex]) },
-		PromiseSameFinalOutcome: func(_, second *BankRecord) { second.Followed[settledIndex].Status = "rejected" },
-		PromiseDecided:          func(first, second *BankRecord) { first.Decisions, second.Decisions = nil, nil },
-		PromiseDeadline:         func(first, _ *BankRecord) { first.Followed[settledIndex].Time = time.Now().Add(time.Hour) },
-		PromiseConservation:     func(first, _ *BankRecord) { first.ClosingBalance++ },
+		PromiseOneFinalOutcome: func(first, _ *BankRecord) { first.Followed = append(first.Followed, first.Followed[settledIndex]) },
+		PromiseSameFinalOutcome: func(_, second *BankRecord) {
+			second.Followed[slices.IndexFunc(second.Followed, isSettled)].Status = "rejected"
+		},
+		PromiseDecided:      func(first, second *BankRecord) { first.Decisions, second.Decisions = nil, nil },
+		PromiseDeadline:     func(first, _ *BankRecord) { first.Followed[settledIndex].Time = time.Now().Add(time.Hour) },
+		PromiseConservation: func(first, _ *BankRecord) { first.ClosingBalance++ },
 		PromisePrivateDetails: func(first, _ *BankRecord) {
 			first.Details[first.Followed[settledIndex].ID][0].DebtorName = ""
 		},

@@ -1,6 +1,7 @@
 package clientrecord
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -16,7 +17,7 @@ const (
 	PromisePrivateDetails   = "private-details"
 )
 
-// instantChecker takes the stream of the first bank as the history.
+// instantChecker takes the result of InstantRecord.listHistory as the history.
 type instantChecker struct {
 	*InstantRecord
 	history    []InstantOutcome
@@ -26,7 +27,7 @@ type instantChecker struct {
 
 // CheckInstant returns the violations of each promise that record breaks.
 func CheckInstant(record *InstantRecord) map[string][]string {
-	c := &instantChecker{InstantRecord: record, history: record.Banks[0].Followed, finalsByID: map[string]InstantOutcome{}, violations: map[string][]string{}}
+	c := &instantChecker{InstantRecord: record, history: record.listHistory(), finalsByID: map[string]InstantOutcome{}, violations: map[string][]string{}}
 	for _, final := range c.history {
 		_, isRepeated := c.finalsByID[final.ID]
 		c.requireThat(PromiseOneFinalOutcome, !isRepeated, "the stream has payment %s twice", final.ID)
@@ -39,6 +40,28 @@ func CheckInstant(record *InstantRecord) map[string][]string {
 	return c.violations
 }
 
+// listHistory returns the stream of the first bank. For a participant, it adds what only the other bank's stream has.
+func (r *InstantRecord) listHistory() []InstantOutcome {
+	history := slices.Clone(r.Banks[0].Followed)
+	for _, final := range r.Banks[1].Followed {
+		if r.isVisible(final, &r.Banks[0]) {
+			continue
+		}
+		index, _ := slices.BinarySearchFunc(history, final, func(a, b InstantOutcome) int {
+			return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Index, b.Index))
+		})
+		history = slices.Insert(history, index, final)
+	}
+	return history
+}
+
+// isVisible reports whether the stream of reader must have final. A participant learns of a payment to it only
+// through a reservation.
+func (r *InstantRecord) isVisible(final InstantOutcome, reader *BankRecord) bool {
+	_, isPayer := reader.Payments[final.ID]
+	return !r.HasParticipants || isPayer || final.Reservation != Position{}
+}
+
 func (c *instantChecker) requireThat(promise string, holds bool, format string, arguments ...any) {
 	if !holds {
 		c.violations[promise] = append(c.violations[promise], fmt.Sprintf(format, arguments...))
@@ -47,7 +70,8 @@ func (c *instantChecker) requireThat(promise string, holds bool, format string, 
 
 // checkReports compares all that own has learned with the history.
 func (c *instantChecker) checkReports(own *BankRecord) {
-	c.requireThat(PromiseSameFinalOutcome, slices.Equal(own.Followed, c.history), "the streams of the banks have %d and %d events, or differ", len(own.Followed), len(c.history))
+	visible := slices.DeleteFunc(slices.Clone(c.history), func(final InstantOutcome) bool { return !c.isVisible(final, own) })
+	c.requireThat(PromiseSameFinalOutcome, slices.Equal(own.Followed, visible), "the stream of a bank has %d events, expected %d, or it differs", len(own.Followed), len(visible))
 	for _, reports := range [][]InstantOutcome{own.PayerOutcomes, own.PayeeOutcomes} {
 		hasFirstReport := map[string]bool{}
 		for _, report := range reports {

@@ -32,8 +32,10 @@ type Options struct {
 	Binary, ReleaseBinary string
 	Builds                Builds
 	Clients               []ClientKind
-	// hasSecondBank gives member 1 gateways too.
-	hasSecondBank bool
+	// HasParticipants makes both banks of RunInstant participants.
+	HasParticipants bool
+	// isInstant gives a second bank gateways too, and routes all connections to replicas through partitionProxies.
+	isInstant bool
 }
 
 // Builds says how many processes start from Options.ReleaseBinary.
