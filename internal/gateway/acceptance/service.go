@@ -73,7 +73,7 @@ func (s *Service) submitDecisions(ctx context.Context, decisions []payment.Decis
 	}
 	requests, ctx := errgroup.WithContext(ctx)
 	for start := 0; start < len(instructions); {
-		offset, count := start, countFittingInstructions(instructions[start:])
+		offset, count := start, countFittingInstructions(instructions[start:], s.config.Client.GetMaxRequestSize())
 		requests.Go(func() error {
 			reply, err := s.config.Client.Submit(ctx, instructions[offset:offset+count]...)
 			for index, result := range reply.Results {
@@ -89,13 +89,13 @@ func (s *Service) submitDecisions(ctx context.Context, decisions []payment.Decis
 	return entries, requests.Wait()
 }
 
-// countFittingInstructions returns how many of the first instructions fit one request.
-func countFittingInstructions(instructions [][]byte) int {
+// countFittingInstructions returns how many of the first instructions fit one request of maxRequestSize.
+func countFittingInstructions(instructions [][]byte, maxRequestSize int) int {
 	const maxPrefixSize = 2
 	size := 0
 	for index, instruction := range instructions {
 		size += maxPrefixSize + len(instruction)
-		if index == client.MaxInstructions || size > client.MaxRequestSize {
+		if index == client.MaxInstructions || size > maxRequestSize {
 			return index
 		}
 	}
