@@ -23,7 +23,7 @@ const (
 // objectNamePattern matches the names that a Publisher creates, and so may delete.
 var objectNamePattern = regexp.MustCompile(`^([0-9a-f]{64}\.(extent|manifest|signature)|(temporary-|` + leasePrefix + `)\w+)$`)
 
-// uploadLease tells the member's other gateways that unreferenced objects belong to a running upload. It is an empty
+// uploadLease tells the member's other gateways that unreferenced objects belong to a running upload. It is an
 // object whose name changes at each renewal, so a listing shows progress and no clocks are compared.
 type uploadLease struct {
 	mutex sync.Mutex
@@ -41,7 +41,8 @@ func (p *Publisher) renewLease(ctx context.Context) error {
 		return nil
 	}
 	name := leasePrefix + rand.Text()
-	if err := p.Objects.Replace(ctx, name, nil); err != nil {
+	// No gateway reads the content. Over plain HTTP, minio-go would send an empty object without Content-Length.
+	if err := p.Objects.Replace(ctx, name, []byte(name)); err != nil {
 		return err
 	}
 	p.lease.name = name
