@@ -15,8 +15,8 @@ import (
 // epochTimeout bounds how long the deciding approval waits to report its change as in force.
 const epochTimeout = 3 * time.Second
 
-// approveChange checks and shows a change, signs it, and prints the proposal's ID and stage.
-func (r *memberRun) approveChange(read func(context.Context) (*governance.Review, error), sign func(context.Context) (governance.ProposalID, error)) error {
+// approveChange checks and shows a change, signs action, and prints the proposal's ID and stage. With --prepare it only writes the vote.
+func (r *memberRun) approveChange(read func(context.Context) (*governance.Review, error), action *governance.Action) error {
 	var review *governance.Review
 	if err := r.callCluster(func(ctx context.Context) (err error) {
 		if review, err = read(ctx); err != nil || review.Stage != governance.StageOpen {
@@ -29,33 +29,42 @@ func (r *memberRun) approveChange(read func(context.Context) (*governance.Review
 	description := r.DescribeChange(review)
 	if review.Stage != governance.StageOpen && review.Stage != governance.StageFailed {
 		// A signed repeat that was ordered after a later decision would open a new proposal.
-		sign = func(context.Context) (governance.ProposalID, error) { return review.ID, nil }
-	} else if err := r.askForConfirmation(description); err != nil {
+		return r.callCluster(func(ctx context.Context) error { return r.reportApproval(ctx, review.ID, description) })
+	}
+	if r.votePath != "" {
+		return r.prepareVote(action, review)
+	}
+	if err := askForConfirmation(r.command, fmt.Sprintf("%s\nApprove this as member %d?", description, r.GetID())); err != nil {
 		return err
 	}
 	return r.callCluster(func(ctx context.Context) error {
-		id, err := sign(ctx)
+		id, err := r.SubmitAction(ctx, action)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(r.output, "%s\n%s\n", id, description)
-		start := time.Now()
-		review, err := r.WaitWhile(ctx, id, func(stage governance.Stage) bool {
-			return stage == governance.StageDecided && time.Since(start) < epochTimeout
-		})
-		if err != nil {
-			return fmt.Errorf("the approval is saved, but the stage of the proposal is unknown: %w", err)
-		}
-		if review.Stage == governance.StageFailed {
-			return fmt.Errorf("the proposal is %s", r.DescribeStage(review))
-		}
-		fmt.Fprintf(r.output, "The proposal is %s.\n", r.DescribeStage(review))
-		return nil
+		return r.reportApproval(ctx, id, description)
 	})
 }
 
+// reportApproval prints the ID, description and stage of a proposal whose approval is saved.
+func (r *memberRun) reportApproval(ctx context.Context, id governance.ProposalID, description string) error {
+	fmt.Fprintf(r.output, "%s\n%s\n", id, description)
+	start := time.Now()
+	review, err := r.WaitWhile(ctx, id, func(stage governance.Stage) bool {
+		return stage == governance.StageDecided && time.Since(start) < epochTimeout
+	})
+	if err != nil {
+		return fmt.Errorf("the approval is saved, but the stage of the proposal is unknown: %w", err)
+	}
+	if review.Stage == governance.StageFailed {
+		return fmt.Errorf("the proposal is %s", r.DescribeStage(review))
+	}
+	fmt.Fprintf(r.output, "The proposal is %s.\n", r.DescribeStage(review))
+	return nil
+}
+
 func newApproveCommand() *cobra.Command {
-	return newMemberCommand(&cobra.Command{
+	return newVoteCommand(&cobra.Command{
 		Use:   "approve ID",
 		Short: "Approve a proposal; a quorum of the voters decides it",
 		Long: `Approve a proposal, and return once the approval is saved. A quorum of the voters decides it. On a
@@ -69,12 +78,12 @@ terminal, the command first shows the change in words and asks for confirmation.
 		}
 		return run.approveChange(
 			func(ctx context.Context) (*governance.Review, error) { return run.ReadProposal(ctx, id) },
-			func(ctx context.Context) (governance.ProposalID, error) { return id, run.Approve(ctx, id) })
+			&governance.Action{Proposal: id})
 	})
 }
 
 func newWithdrawCommand() *cobra.Command {
-	return newMemberCommand(&cobra.Command{
+	return newVoteCommand(&cobra.Command{
 		Use:     "withdraw ID",
 		Short:   "Take back an approval, or an own proposal, that is not decided yet",
 		Example: `  viewsync members withdraw "$PROPOSAL_ID" --dir /var/lib/viewsync`,
@@ -84,7 +93,18 @@ func newWithdrawCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return run.callCluster(func(ctx context.Context) error { return run.Withdraw(ctx, id) })
+		action := &governance.Action{Proposal: id, IsWithdrawal: true}
+		return run.callCluster(func(ctx context.Context) error {
+			if run.votePath == "" {
+				_, err := run.SubmitAction(ctx, action)
+				return err
+			}
+			review, err := run.ReadProposal(ctx, id)
+			if err != nil {
+				return err
+			}
+			return run.prepareVote(action, review)
+		})
 	})
 }
 

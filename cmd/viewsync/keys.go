@@ -43,7 +43,7 @@ force when it began. Afterwards, back up everything in DIR except data/.`,
 		return nil
 	})
 	rotate.Flags().BoolVar(&onlyPrepares, "prepare", false, "only write the next keys, so that gateways and programs on other hosts can get them first")
-	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand(), newProtectCommand(), newUnprotectCommand())
+	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand(), newProtectCommand(), newUnprotectCommand(), newGovernanceKeyCommand())
 }
 
 func newHandOverCommand() *cobra.Command {

@@ -20,7 +20,7 @@ import (
 
 func newMembersCommand() *cobra.Command {
 	return newCommandGroup("members", "List the members, and vote on changes to the cluster",
-		newMembersListCommand(), newProposeCommand(), newProposalsCommand(), newApproveCommand(), newWithdrawCommand(), newAnnounceCommand())
+		newMembersListCommand(), newProposeCommand(), newProposalsCommand(), newApproveCommand(), newWithdrawCommand(), newSubmitVoteCommand(), newAnnounceCommand())
 }
 
 // memberRun is one run of a command that acts for a member.
@@ -30,6 +30,8 @@ type memberRun struct {
 	output  io.Writer
 	path    string
 	timeout time.Duration
+	// votePath is the value of --prepare.
+	votePath string
 }
 
 func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string) error) *cobra.Command {
@@ -60,12 +62,12 @@ func (r *memberRun) callCluster(step func(context.Context) error) error {
 }
 
 // askForConfirmation asks only if the input is a terminal.
-func (r *memberRun) askForConfirmation(description string) error {
-	if !isTerminal(r.command.InOrStdin()) {
+func askForConfirmation(command *cobra.Command, question string) error {
+	if !isTerminal(command.InOrStdin()) {
 		return nil
 	}
-	fmt.Fprintf(r.command.ErrOrStderr(), "%s\nApprove this as member %d? [y/N] ", description, r.GetID())
-	answer, _ := bufio.NewReader(r.command.InOrStdin()).ReadString('\n') // The end of the input means no.
+	fmt.Fprintf(command.ErrOrStderr(), "%s [y/N] ", question)
+	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // The end of the input means no.
 	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
 		return errors.New("nothing was signed")
 	}
@@ -81,6 +83,7 @@ type memberRow struct {
 	PeerAddress   string       `json:"peer_address"`
 	ClientAddress string       `json:"client_address"`
 	ReplicaKey    config.Hex32 `json:"replica_key"`
+	GovernanceKey config.Hex32 `json:"governance_key,omitzero"`
 }
 
 func appendParticipantRows(rows []memberRow, committee *protocol.Committee, participants []*protocol.Participant) []memberRow {
@@ -116,10 +119,17 @@ func newMembersListCommand() *cobra.Command {
 			id := protocol.MemberID(member.ID)
 			rows = append(rows, memberRow{
 				member.ID, member.Name, committee.IsActive(id), committee.Members[id].Role.String(),
-				committee.IsActive(id) && committee.ListClientKeys(id) == nil, member.PeerAddress, member.ClientAddress, member.ReplicaKey,
+				committee.IsActive(id) && committee.ListClientKeys(id) == nil, member.PeerAddress, member.ClientAddress, member.ReplicaKey, config.Hex32{},
 			})
 		}
 		if err := run.callCluster(func(ctx context.Context) error {
+			offlineKeys, err := run.ReadOfflineKeys(ctx)
+			if err != nil {
+				return err
+			}
+			for index := range rows {
+				rows[index].GovernanceKey = config.Hex32(offlineKeys.GetKey(protocol.MemberID(index)).PublicKey)
+			}
 			participants, err := run.ReadParticipants(ctx)
 			rows = appendParticipantRows(rows, committee, participants)
 			return err
@@ -137,6 +147,11 @@ func newMembersListCommand() *cobra.Command {
 				key = "suspended"
 			}
 			fmt.Fprintf(table, "%d\t%s\t%t\t%s\t%s\t%s\n", row.ID, row.Name, row.Active, row.Role, cmp.Or(row.PeerAddress, "-"), key)
+		}
+		for _, row := range rows {
+			if row.GovernanceKey != (config.Hex32{}) {
+				fmt.Fprintf(table, "Member %d votes with governance key %s\n", row.ID, row.GovernanceKey)
+			}
 		}
 		fmt.Fprintf(table, "\nEpoch %d, protocol version %d: %d voters, quorum %d, configuration %s\n",
 			committee.Epoch, committee.Version, committee.VoterCount(), committee.Quorum(), committee.Digest())

@@ -16,7 +16,7 @@ import (
 	"mirova.example/viewsync/internal/tools/membership"
 )
 
-// proposalSyntax is one subcommand of "members propose". In use, MEMBER and DESCRIPTOR say how an argument is
+// proposalSyntax is one subcommand of "members propose". In use, MEMBER, DESCRIPTOR and PUBLIC_KEY_FILE say how an argument is
 // read; any other argument is one of the change's words.
 type proposalSyntax struct {
 	kind                governance.Kind
@@ -32,6 +32,7 @@ var proposalSyntaxes = []proposalSyntax{
 	{governance.KindReplace, "replace MEMBER DESCRIPTOR", "Add a firm, and remove a member when that firm starts to vote", "replace 7 epsilon.toml"},
 	{governance.KindSuspend, "suspend MEMBER", "Retire all keys of a member that has leaked them", "suspend 7"},
 	{governance.KindReplaceKeys, "keys MEMBER DESCRIPTOR", "Give a member the keys and addresses of a new descriptor", "keys 7 descriptor.toml"},
+	{governance.KindOfflineKey, "governance-key MEMBER PUBLIC_KEY_FILE", `Set a governance key, or remove it with "none"; the member's own takes no vote`, "governance-key 7 governance.pub"},
 	{governance.KindParameter, "parameter NAME VALUE", "Set one of " + governance.ParameterNames, "parameter base_timeout 1s"},
 	{governance.KindMotion, "motion WORD...", "Decide a matter of the application", "motion bank-code DE37040044 3"},
 }
@@ -47,7 +48,7 @@ func newProposeCommand() *cobra.Command {
 func (s proposalSyntax) newCommand() *cobra.Command {
 	var lifetime time.Duration
 	var evidencePath string
-	command := newMemberCommand(&cobra.Command{
+	command := newVoteCommand(&cobra.Command{
 		Use: s.use, Short: s.short, Example: "  viewsync members propose " + s.example + " --dir /var/lib/viewsync",
 		Args: cobra.ExactArgs(strings.Count(s.use, " ")),
 	}, func(run *memberRun, arguments []string) error {
@@ -63,9 +64,7 @@ func (s proposalSyntax) newCommand() *cobra.Command {
 		}
 		return run.approveChange(
 			func(ctx context.Context) (*governance.Review, error) { return run.ReviewChange(ctx, change) },
-			func(ctx context.Context) (governance.ProposalID, error) {
-				return run.Propose(ctx, change, lifetime, keyProofs...)
-			})
+			&governance.Action{Change: change, Lifetime: lifetime, Signatures: keyProofs})
 	})
 	command.Flags().DurationVar(&lifetime, "lifetime", membership.DefaultLifetime, "time after which the proposal expires")
 	if s.kind == governance.KindRemove || s.kind == governance.KindSuspend || s.kind == governance.KindReplace {
@@ -92,6 +91,10 @@ func (s proposalSyntax) parseChange(arguments []string, version protocol.Version
 			change.Member = protocol.MemberID(member)
 		case "DESCRIPTOR":
 			if keyProofs, err = membership.LoadDescriptor(change, argument, version); err != nil {
+				return nil, nil, err
+			}
+		case "PUBLIC_KEY_FILE":
+			if keyProofs, err = membership.LoadOfflineKey(change, argument); err != nil {
 				return nil, nil, err
 			}
 		case "DESCRIPTOR...":

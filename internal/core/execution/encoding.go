@@ -48,10 +48,14 @@ func (s stateEncoding) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &s.instructionCount)
 	c.Fixed(s.resultChain[:])
 	protocol.ListFunc(c, &s.keys, math.MaxUint16+1, func(key *keyState) { key.code(c, s.version) })
-	// Only a state with participants has their section.
-	if s.version >= protocol.Version5 && (len(s.participantKeys.keys) > 0 || c.HasInput()) {
+	// The encoding ends after the last of these two sections that is not empty.
+	hasOfflineKeys := len(s.governance.GetOfflineKeys()) > 0
+	if s.version >= protocol.Version5 && (len(s.participantKeys.keys) > 0 || hasOfflineKeys || c.HasInput()) {
 		s.governance.CodeParticipants(c)
 		s.participantKeys.code(c, s.governance.GetParticipants())
+		if hasOfflineKeys || c.HasInput() {
+			s.governance.CodeOfflineKeys(c)
+		}
 	}
 	if c.IsDecoding() && (s.version != s.committee.Version || len(s.keys) != len(s.committee.ClientKeys)) {
 		c.Fail("snapshot has version %d and %d client keys, expected version %d and %d keys",

@@ -35,6 +35,9 @@ func (e *Executor) QueryGovernance(member protocol.MemberID, encoded []byte) ([]
 	if committee := context.Committee; committee == nil || committee.Version < protocol.Version2 || !committee.IsActive(member) {
 		return nil, errors.New("the replica has not reached a state of protocol version 2 with this member")
 	}
+	if query.ListsOfflineKeys {
+		return protocol.Encode(new(state.GetOfflineKeys())), nil
+	}
 	context.Motions = reviewed
 	reviews := state.AnswerQuery(context, member, &query)
 	if reviewed.hasLostState {

@@ -38,6 +38,8 @@ type Action struct {
 	// rotation those of the new replica key and client keys follow, so no member can take the keys of another.
 	// From version 3 on, the new keys of any other change follow with protocol.GetPossessionStatement.
 	Signatures []protocol.Signature
+	// Authorization is set, from version 5 on, for a vote of a member that has a governance key.
+	Authorization *Authorization
 }
 
 // Code implements protocol.Codable.
@@ -47,7 +49,12 @@ func (a *Action) Code(c *protocol.Codec) {
 	c.Fixed(a.Proposal[:])
 	c.Bool(&a.IsWithdrawal)
 	protocol.ListFunc(c, &a.Signatures, 2+maxClientKeyCount, func(signature *protocol.Signature) { c.Fixed(signature[:]) })
-	a.Change.codeTrailingApplicants(c)
+	if a.Change != nil && a.Change.Kind == KindAddParticipants {
+		a.Change.codeTrailingApplicants(c)
+	}
+	if a.Authorization != nil || c.HasInput() {
+		protocol.Pointer(c, &a.Authorization)
+	}
 }
 
 // Slot names the request that carries an action. It executes once, so a signed action cannot be replayed.
@@ -119,6 +126,9 @@ const (
 	RefusalUnprovenKeys
 	// RefusalOutOfOrder exists from version 4 on.
 	RefusalOutOfOrder
+	// RefusalOfflineKey and RefusalStaleVote exist from version 5 on.
+	RefusalOfflineKey
+	RefusalStaleVote
 )
 
 var refusalMessages = map[Refusal]string{
@@ -131,6 +141,8 @@ var refusalMessages = map[Refusal]string{
 	RefusalUnknownProposal: "the proposal does not exist, has expired or was closed by a decision on its subject",
 	RefusalUnprovenKeys:    "the proposal does not prove that one holder has all of its new keys",
 	RefusalOutOfOrder:      "a later action of the member has executed",
+	RefusalOfflineKey:      `the vote is not signed with the member's governance key; write it to a file with --prepare, and sign that offline`,
+	RefusalStaleVote:       "the signed vote has executed already, has expired, or precedes another vote or epoch; check the proposals, and prepare it again if needed",
 	RefusalDecided:         "the proposal is already decided",
 	RefusalOwnChangeLimit: fmt.Sprintf("a member may change its own keys and addresses %d times, and then once in %d days; more takes a vote",
 		ownChangeBurst, ownChangeInterval/day),

@@ -35,6 +35,9 @@ const (
 	// KindAddParticipants admits Applicants, from version 5 on. KindRemove, KindSuspend, KindReplaceKeys and KindRotate
 	// also apply to a participant.
 	KindAddParticipants
+	// KindOfflineKey makes the replica key of Entry the governance key of Member, or removes that if it is zero, from
+	// version 5 on. Member decides it alone if it is the proposer.
+	KindOfflineKey
 )
 
 // Limits of a Change.
@@ -74,6 +77,9 @@ func (h *Change) NeedsVote() bool { return h.Kind != KindRotate && h.Kind != Kin
 // NeedsKeyProofs reports whether a proposal of the change must carry the signature of
 // protocol.GetPossessionStatement by each of ListNewKeys.
 func (h *Change) NeedsKeyProofs(version protocol.Version) bool {
+	if h.setsOfflineKey(version) {
+		return h.Entry.ReplicaKey != signing.PublicKey{}
+	}
 	return version >= protocol.Version3 && (h.admitsReplica() || h.Kind == KindReplaceKeys)
 }
 

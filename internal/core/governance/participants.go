@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,9 +25,13 @@ const (
 // GetParticipants returns the past and present participants. The pointer changes whenever they do.
 func (s *State) GetParticipants() *protocol.Participants { return s.participants }
 
-// CodeParticipants codes the participants, of which there is at least one.
+// CodeParticipants codes the participants, of which there may be none.
 func (s *State) CodeParticipants(c *protocol.Codec) {
-	protocol.Pointer(c, &s.participants)
+	participants := cmp.Or(s.participants, &protocol.Participants{})
+	protocol.Pointer(c, &participants)
+	if c.IsDecoding() && len(participants.ListEntries()) > 0 {
+		s.participants = participants
+	}
 	protocol.List(c, &s.participantBudgets, protocol.MaxParticipants)
 }
 

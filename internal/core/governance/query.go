@@ -13,6 +13,8 @@ const maxTextSize = 2048
 type Query struct {
 	Change   *Change
 	Proposal ProposalID
+	// ListsOfflineKeys asks for OfflineKeys instead of Reviews, from version 5 on. Change must be nil.
+	ListsOfflineKeys bool
 }
 
 // Code implements protocol.Codable.
@@ -20,6 +22,9 @@ func (q *Query) Code(c *protocol.Codec) {
 	protocol.Optional(c, &q.Change)
 	c.Fixed(q.Proposal[:])
 	q.Change.codeTrailingApplicants(c)
+	if q.ListsOfflineKeys || c.HasInput() {
+		c.Bool(&q.ListsOfflineKeys)
+	}
 }
 
 // Review is a proposal with what only the replicated state can say about it.

@@ -61,6 +61,8 @@ type State struct {
 	// participants is nil before the first one. participantBudgets has the same indexes, and may be shorter.
 	participants       *protocol.Participants
 	participantBudgets []budget
+	// offlineKeys is empty before version 5.
+	offlineKeys OfflineKeys
 	// candidates follows from the proposals and the committee. It is nil if there is none.
 	candidates *Candidates
 }
@@ -87,7 +89,7 @@ func takeToken(fullAt *protocol.Timestamp, now protocol.Timestamp, interval time
 	return true
 }
 
-// Code codes the state of the epoch of committee, apart from what CodeParticipants does.
+// Code codes the state of the epoch of committee, apart from what CodeParticipants and CodeOfflineKeys do.
 func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
 	protocol.ListFunc(c, &s.proposals, 1<<20, func(proposal **Proposal) {
 		if protocol.Pointer(c, proposal); committee.Version >= protocol.Version3 {
@@ -170,13 +172,16 @@ func (s *State) takeActionTokens(context Context, member protocol.MemberID, coun
 func (s *State) ExecuteRequest(context Context, request *protocol.Request) Result {
 	var action Action
 	instruction, _, _ := protocol.CutItem(request.Payload)
-	isMalformed := protocol.Decode(instruction, &action) != nil || !context.hasVersion5() && action.Change.countApplicants() > 0
+	isMalformed := protocol.Decode(instruction, &action) != nil || !context.hasVersion5() && (action.Change.countApplicants() > 0 || action.Authorization != nil)
 	if request.Key.IsParticipant() {
 		return s.executeRotation(context, request, &action, isMalformed)
 	}
 	member, tokenCount := context.Committee.ClientKeys[request.Key].Member, 1
 	if context.hasVersion3() && !isMalformed {
 		tokenCount = max(1, len(action.Signatures)) + action.Change.countApplicants()/applicantsPerToken
+		if action.Authorization != nil {
+			tokenCount++
+		}
 	}
 	switch {
 	case !s.takeActionTokens(context, member, tokenCount):
@@ -189,6 +194,10 @@ func (s *State) ExecuteRequest(context Context, request *protocol.Request) Resul
 		return Result{Refusal: RefusalOutOfOrder}
 	case !context.Committee.IsVoter(member) && (action.Change == nil || action.Change.NeedsVote()):
 		return Result{Refusal: RefusalNotVoter}
+	}
+	switch refusal := s.consumeAuthorization(context, member, &action); {
+	case refusal != RefusalNone:
+		return Result{Refusal: refusal}
 	case action.Change == nil:
 		return s.setApproval(context, member, action.Proposal, !action.IsWithdrawal)
 	case action.Lifetime <= 0 || action.Lifetime > MaxLifetime:
@@ -209,6 +218,9 @@ func (s *State) findProposal(id ProposalID) int {
 // addProposal returns an equal decision or approves an equal unfinished proposal, so a repeated command adds nothing.
 // A member that proposes first must get no veto by that, through a withdrawal or a short lifetime.
 func (s *State) addProposal(context Context, added *Proposal) Result {
+	if added.setsOfflineKey(context.Committee.Version) && added.Member == added.Proposer {
+		return s.setOwnOfflineKey(context, added)
+	}
 	if first := s.findDecision(context, &added.Change); first != nil {
 		return Result{Proposal: first.ID}
 	}
@@ -281,6 +293,8 @@ func (s *State) validateProposal(context Context, p *Proposal) (err error) {
 	switch {
 	case p.concernsParticipants(context.Committee):
 		err = s.validateParticipantChange(context, &p.Change)
+	case p.setsOfflineKey(context.Committee.Version):
+		err = p.validateOfflineKey(context.Committee)
 	case p.Stage != StageJoining && p.admitsReplica() && len(context.Committee.GenesisParticipants) > 0:
 		err = errors.New("the participants of genesis have the numbers after the replicas, so this cluster admits no further replica")
 	case p.Kind != KindMotion:
@@ -303,6 +317,9 @@ func (s *State) countApprovals(context Context, p *Proposal) {
 		return
 	case p.concernsParticipants(context.Committee):
 		p.Joiner = s.applyParticipantChange(context, &p.Change)
+		p.Stage = StageDone
+	case p.Kind == KindOfflineKey:
+		s.applyOfflineKey(&p.Change)
 		p.Stage = StageDone
 	case p.Kind == KindMotion:
 		context.Motions.ApplyMotion(p.Proposer, p.Words)

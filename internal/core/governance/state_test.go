@@ -54,8 +54,9 @@ func (*fixture) GetMotionSubject(words []string) string { return words[0] }
 
 func (f *fixture) Code(c *protocol.Codec) {
 	f.state.Code(c, f.context.Committee)
-	if f.state.participants != nil || c.HasInput() {
+	if f.state.participants != nil || f.state.offlineKeys != nil || c.HasInput() {
 		f.state.CodeParticipants(c)
+		f.state.CodeOfflineKeys(c)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // subject is what a change decides. Of two changes with a common subject, the later one overrides the earlier.
 type subject struct {
-	// kind is KindMotion, KindParameter, KindAdd for a joiner's replica key, or 0 for a member.
+	// kind is KindMotion, KindParameter, KindOfflineKey, KindAdd for a joiner's replica key, or 0 for a member.
 	kind   Kind
 	name   string
 	member protocol.MemberID
@@ -27,6 +27,8 @@ func (p *Proposal) listSubjects(context Context) (subjects []subject) {
 		return append(subjects, subject{kind: p.Kind, name: context.Motions.GetMotionSubject(p.Words)})
 	case KindParameter:
 		return append(subjects, subject{kind: p.Kind, name: p.Words[0]})
+	case KindOfflineKey:
+		return append(subjects, subject{kind: p.Kind, member: p.Member})
 	case KindAddParticipants:
 		return append(subjects, subject{kind: KindAdd, name: string(p.Applicants[0].Keys.Authority[:])})
 	case KindAdd, KindAddObserver:

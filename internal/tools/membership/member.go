@@ -193,10 +193,9 @@ func (m *Member) Approve(ctx context.Context, id governance.ProposalID) error {
 	return err
 }
 
-// Withdraw takes back this member's approval of an open proposal, or the proposal if it is this member's.
-func (m *Member) Withdraw(ctx context.Context, id governance.ProposalID) error {
-	_, err := m.submitAction(ctx, &governance.Action{Proposal: id, IsWithdrawal: true})
-	return err
+// SubmitAction saves a proposal, an approval or a withdrawal of the member, and returns the ID of its proposal.
+func (m *Member) SubmitAction(ctx context.Context, action *governance.Action) (governance.ProposalID, error) {
+	return m.submitAction(ctx, action)
 }
 
 // submitAction puts the signatures of the replica key and of newKeys before any that action has.

@@ -40,13 +40,26 @@ func LoadDescriptor(change *governance.Change, path string, version protocol.Ver
 
 // DescribeChange says in one line everything that approving review would do.
 func (m *Member) DescribeChange(review *governance.Review) string {
-	subject, entry := fmt.Sprint("member ", review.Member), &review.Entry
+	subject := fmt.Sprint("member ", review.Member)
 	if name, exists := m.findMemberName(review.Member); exists {
 		subject += fmt.Sprintf(" (%s)", name)
 	}
+	description := describeEffect(review, subject, m.GetEpochs().Latest().IsParticipant(review.Member))
+	if evidence := review.Evidence; m.verifyEvidence(&review.Change) != nil {
+		description += " The attached evidence is INVALID."
+	} else if evidence != nil {
+		description += fmt.Sprintf(" Verified evidence: its replica key signed two different blocks at view %d, sequence %d of epoch %d.",
+			evidence.Blocks[0].View, evidence.Blocks[0].Sequence, evidence.Epoch)
+	}
+	return description
+}
+
+// describeEffect needs no cluster. subject names review.Member.
+func describeEffect(review *governance.Review, subject string, isParticipant bool) string {
+	entry := &review.Entry
 	addresses := fmt.Sprintf("peer address %s and client address %s", entry.PeerAddress, entry.ClientAddress)
 	location := ", at " + addresses
-	if m.GetEpochs().Latest().IsParticipant(review.Member) {
+	if isParticipant {
 		location = ""
 	}
 	keys := fmt.Sprintf("replica key %x and client keys %x", entry.ReplicaKey, review.ClientKeys)
@@ -65,15 +78,10 @@ func (m *Member) DescribeChange(review *governance.Review) string {
 		governance.KindRotate:          fmt.Sprintf("Rotate %s to %s.", subject, keys),
 		governance.KindAnnounce:        fmt.Sprintf("Move %s to %s.", subject, addresses),
 		governance.KindAddParticipants: describeAdmission(review),
+		governance.KindOfflineKey:      fmt.Sprintf("Set the governance key of %s to %s.", subject, FormatOfflineKey(entry.ReplicaKey)),
 	}[review.Kind]
 	if review.Kind == governance.KindPromote && review.MotionDescription != "" {
 		description += " " + review.MotionDescription + " " + leaverNote
-	}
-	if evidence := review.Evidence; m.verifyEvidence(&review.Change) != nil {
-		description += " The attached evidence is INVALID."
-	} else if evidence != nil {
-		description += fmt.Sprintf(" Verified evidence: its replica key signed two different blocks at view %d, sequence %d of epoch %d.",
-			evidence.Blocks[0].View, evidence.Blocks[0].Sequence, evidence.Epoch)
 	}
 	// The proposer chose parts of the text, which must not control the terminal.
 	return strings.Map(func(character rune) rune {
@@ -117,6 +125,9 @@ func (m *Member) DescribeStage(review *governance.Review) string {
 
 // CheckChange returns why this member should not approve the open proposal review.
 func (m *Member) CheckChange(ctx context.Context, review *governance.Review) error {
+	if version := m.GetEpochs().Latest().Version; review.Kind == governance.KindOfflineKey && version < protocol.Version5 {
+		return fmt.Errorf("the cluster runs protocol version %d, and a governance key needs version %d", version, protocol.Version5)
+	}
 	if review.Problem != "" {
 		return fmt.Errorf("the change is invalid: %s", review.Problem)
 	}
