@@ -210,8 +210,8 @@ func (e *Elector) WaitForRoute(ctx context.Context) (Route, error) {
 			}
 			e.replacePeer(peer, errPayerLacksRecords)
 		}
-		if err := e.config.Client.CheckKey(); err != nil {
-			return Route{}, fmt.Errorf("%w: %w", ErrCannotSign, err)
+		if err := e.checkKey(); err != nil {
+			return Route{}, err
 		}
 		select {
 		case <-changed:

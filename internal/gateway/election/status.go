@@ -102,8 +102,28 @@ func (e *Elector) HasCaughtUp() bool {
 	return !e.caughtUpTime.IsZero()
 }
 
+// checkKey returns an error if the gateway's key is retired. The replicas then answer none of its queries.
+func (e *Elector) checkKey() error {
+	if err := e.config.Client.CheckKey(); err != nil {
+		return fmt.Errorf("%w; put the member's current key into gateway.key: %w", ErrCannotSign, err)
+	}
+	return nil
+}
+
+// endTermWithoutKey ends the term of a retired key. An idle term sends no request that would fail, so it would keep
+// answering the probes of standbys.
+func (e *Elector) endTermWithoutKey() {
+	own, isPaying := e.getCurrentPayer().(*ownTerm)
+	if err := e.checkKey(); isPaying && err != nil {
+		own.End(err)
+	}
+}
+
 // checkPayer returns why a payment would wait now, or nil.
 func (e *Elector) checkPayer() error {
+	if err := e.checkKey(); err != nil {
+		return err
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var err error
@@ -134,6 +154,7 @@ func (e *Elector) reportHealth(ctx context.Context) {
 	standbyBehind := registry.Register("gateway_standby_behind", health.Warning, problemDelay)
 	contention := registry.Register("gateway_contention", health.Warning, 0)
 	for wait.Sleep(ctx, healthInterval) == nil {
+		e.endTermWithoutKey()
 		e.mutex.Lock()
 		current, opened := e.diagnosis, e.outbox
 		_, isStandby := e.payer.(*Peer)
