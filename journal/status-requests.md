@@ -23,10 +23,11 @@ Several matches, or one whose end-to-end ID or amount contradicts the request, g
 
 AG09 needs a day from which the record would still exist: the stated settlement date, or two days before `AccptncDtTm`, or else the ledger's first day. So a request with neither gets AG09 only while no record can have expired.
 
-## A payee's request
+## A payee's request (W1791, open)
 
 A member asks about the payments that it has sent. A request with the `MsgId` of an incoming document is refused, and the text of AG09 says "this member has sent no such payment".
 A search of the incoming index was rejected: it lacks reserved payments, may be deferred for hours, and another bank's equal `TxId` would deny the final answer about an own payment for ever.
+Nor can a gateway fence another member's payment that is still on its way. `TestStatusRequestOfThePayeeDoesNotDenyAnIncomingPayment` is marked as expected to fail.
 
 ## Decisions
 

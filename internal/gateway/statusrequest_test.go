@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -103,4 +105,14 @@ func TestStatusRequestThatDescribesAnotherPaymentGetsNoOutcome(t *testing.T) {
 	}
 	payer.requireReport("", formatStatusRequest(describe("e", "1.00"), describe("other", "1.00"), describe("e", "9.00")),
 		"tx ACSC, tx PDNG NARR mismatch, tx PDNG NARR mismatch")
+}
+
+func TestStatusRequestOfThePayeeDoesNotDenyAnIncomingPayment(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer().requireSettled(newPayment("tx", "1"))
+	payee := cluster.startGateway(1)
+	response := payee.sendRequest(http.MethodPost, api.ISO20022Path, formatStatusRequest(transactionElement))
+	defer response.Body.Close()
+	summary := summarizeReport(t, payee.readValidResponse(response))
+	knownbug.ExpectFailure(t, "W1791", func(t testing.TB) { require.Equal(t, strings.Contains(summary, "RJCT"), false) })
 }
