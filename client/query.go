@@ -21,7 +21,7 @@ type query struct {
 }
 
 // Query sends payload to one replica and returns its answer. The query is not ordered, and the
-// replica may be stale or lying, so the caller must verify the answer. It waits up to a second for the
+// replica may be stale or Byzantine, so the caller must verify the answer. It waits up to a second for the
 // first connection; after that it fails at once with ErrNotConnected if there is none.
 func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]byte, error) {
 	if len(payload) > clientapi.MaxQuerySize {

@@ -63,7 +63,7 @@ Every mutant is caught.
 | Deadlines run during a cut | `TestTenByzantineReplicasCannotReplaceALeaderWithAReturningFollower` | 5 |
 | The timeout never grows | `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` | 3 |
 | Any commit makes a view a success | `TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock` | 2 |
-| Any committed batch makes a view a success (survived at first) | `TestTimeoutGrowsAlthoughLyingLeadersCommitTheirOwnBatches` | 1 |
+| Any committed batch makes a view a success (survived at first) | `TestTimeoutGrowsAlthoughByzantineLeadersCommitTheirOwnBatches` | 1 |
 | A handover is a failed view | `TestHandoversAfterAFullRestartDoNotGrowTheTimeout` | 3 |
 | The timeout grows during a split | `TestTenMinuteSplitWithARestartedGroupHealsWithinTheTarget` | 1 |
 | A replica that is behind does not suspect | `TestFollowerKeptBehindStillSuspectsACensor` | 1 |

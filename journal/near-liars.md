@@ -33,7 +33,7 @@ onset, and the views passed by then. Rows are cumulative. Without liars the late
 
 Using a failed relay last changed little by itself: with 1.2 KB requests, half-sent batches went from 251 / 636 to 230 / 565 ms, and false
 relays stayed the same. Grace periods were not measured alone at this size; without them,
-`TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds` fails.
+`TestLeaderIsNotSuspectedForTheDistanceOfAVoterThatEveryQuorumNeeds` fails.
 
 ## Timeouts that liars cannot shorten
 

@@ -199,7 +199,7 @@ func TestAdminAddressAnswersDuringDiskRecovery(t *testing.T) {
 		return nil
 	}})
 	if status := c.getStatus(1); status.ID != 1 || status.State != admin.StateStarting || status.Voting || status.CanRestart {
-		t.Fatalf("status is %+v, expected replica 1 starting, not voting and unable to judge a restart", status)
+		t.Fatalf("status is %+v, expected replica 1 starting, not voting and unable to evaluate a restart", status)
 	}
 	c.waitForResponse(1, "/livez", http.StatusOK)
 	c.waitForResponse(1, "/readyz", http.StatusServiceUnavailable)

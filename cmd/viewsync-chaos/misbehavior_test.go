@@ -10,7 +10,7 @@ import (
 	"mirova.example/viewsync/internal/testing/chaos/report"
 )
 
-// The liar never leads and serves no snapshot, so mute-leader and the second counter cannot be satisfied.
+// The Byzantine replica never leads and serves no snapshot, so mute-leader and the second counter cannot be satisfied.
 const misbehaviorScenario = `
 replicas = 4
 accounts = 1000
@@ -38,7 +38,7 @@ func TestRunFailsForExactlyWhatWasNotExercised(t *testing.T) {
 	for _, violation := range result.Violations {
 		messages = append(messages, violation.Message)
 	}
-	if expected := []string{"0 transfers, expected at least 1", "no liar exercised the behavior mute-leader"}; !slices.Equal(messages, expected) {
+	if expected := []string{"0 transfers, expected at least 1", "no Byzantine replica exercised the behavior mute-leader"}; !slices.Equal(messages, expected) {
 		t.Errorf("violations = %q, expected %q", messages, expected)
 	}
 }

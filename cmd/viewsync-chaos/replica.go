@@ -38,7 +38,7 @@ func newReplicaCommand() *cobra.Command {
 	var clock soak.Clock
 	command := &cobra.Command{
 		Use:     "replica --dir REPLICA_DIRECTORY",
-		Short:   "Run one replica without its gateway, as a liar if it has a behavior",
+		Short:   "Run one replica without its gateway, as a Byzantine replica if it has a behavior",
 		Example: "  viewsync-chaos replica --dir cluster/replica-3 --behavior sync-storm",
 		Hidden:  true,
 		Args:    cobra.NoArgs,

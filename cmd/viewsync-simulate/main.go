@@ -71,7 +71,7 @@ func newCommand() *cobra.Command {
 	flags.Uint64Var(&o.firstSeed, "first-seed", 1, "first seed of the range")
 	flags.Uint64Var(&o.seedCount, "seed-count", 1000, "number of seeds")
 	flags.IntVar(&o.size, "size", 0, "number of replicas; 0 lets each seed choose from 4 to 10")
-	flags.StringVar(&o.byzantineReplicas, "liars", string(simulation.ByzantineMixed), "which seeds have liars: mixed, always or never")
+	flags.StringVar(&o.byzantineReplicas, "liars", string(simulation.ByzantineMixed), "which seeds have Byzantine replicas: mixed, always or never")
 	flags.IntVar(&o.workerCount, "workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
 	flags.IntVar(&o.maxFailures, "max-failures", 10, "start no further seed after this many failures")
 	flags.DurationVar(&o.duration, "duration", 0, "start no further seed after this time; 0 means no limit")

@@ -80,7 +80,7 @@ func newSearchCommand() *cobra.Command {
 	flags.DurationVar(&o.duration, "duration", time.Minute, "start no further run after this time")
 	flags.IntVar(&o.RunCount, "run-count", 0, "start no further run after this many; 0 means no limit")
 	flags.IntVar(&o.WorkerCount, "workers", runtime.GOMAXPROCS(0), "number of schedules that run at once")
-	flags.IntVar(&o.MaxByzantineCount, "max-liars", 0, "largest number of liars (default f)")
+	flags.IntVar(&o.MaxByzantineCount, "max-liars", 0, "largest number of Byzantine replicas (default f)")
 	flags.BoolVar(&o.hasOutages, "outages", true, "cut off, pause and stop correct replicas too")
 	flags.StringSliceVar(&o.faultNames, "faults", search.AllFaults.ListNames(), "fault families to use")
 	flags.StringSliceVar(&o.objectiveNames, "objectives", nil, "objectives to maximize, named as in the --max flags (default all)")

@@ -80,7 +80,7 @@ func TestVersion1SignsEachRequest(t *testing.T) {
 	require.NoError(t, identity.Committee.VerifyRequests(newSignedRequests(identity, 2, 0)))
 }
 
-// Receivers blame the origin for any batch with its signature, so a relay must not be able to alter one.
+// Receivers attribute any batch to the origin that signed it, so a relay must not be able to alter one.
 func TestOriginSignatureCoversTheEndsOfRuns(t *testing.T) {
 	identity := newRunSigners()[1]
 	requests := newSignedRequests(identity, 2, 0)

@@ -13,7 +13,7 @@ import (
 
 var errStopped = errors.New("the replica has stopped")
 
-// Interceptor stands between the node and the outside world, so that fault tests can run a lying
+// Interceptor stands between the node and the outside world, so that fault tests can run a Byzantine
 // replica whose code is not part of the product.
 type Interceptor interface {
 	environment.Environment

@@ -29,7 +29,7 @@ var taskConditions = []struct {
 }
 
 // statusConditions are the ways of being stuck that follow from the status. The deterministic core
-// cannot use package health, so it reports facts, which are judged here. docs/reference/problems.md lists them.
+// cannot use package health, so it reports facts, which are evaluated here. docs/reference/problems.md lists them.
 var statusConditions = []struct {
 	name     string
 	severity health.Severity

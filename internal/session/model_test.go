@@ -42,7 +42,7 @@ type event struct {
 
 // behavior is the misbehavior of one replica.
 type behavior struct {
-	withholds, isMute, lies, isUnavailable, isOverloaded bool
+	withholds, isMute, forgesReplies, isUnavailable, isOverloaded bool
 	// extraDelay postpones the requests of which the replica is the origin.
 	extraDelay time.Duration
 }
@@ -217,7 +217,7 @@ func (c *modelClient) deliverReplies(replica protocol.MemberID, replies []protoc
 	if m.behaviors[replica].isMute || len(replies) == 0 {
 		return
 	}
-	if m.behaviors[replica].lies {
+	if m.behaviors[replica].forgesReplies {
 		delay, replies = 0, slices.Clone(replies)
 		for index := range replies {
 			replies[index].Sequence = 1 << 40

@@ -123,7 +123,7 @@ func (o *origins) selectOrigin(now time.Duration) (selected protocol.MemberID, f
 
 // selectAlternative returns the first connected replica other than excluded, giving precedence to
 // those without a penalty and among them to the current ones. Counting only the subscribed replicas
-// would favor liars, which can reply fastest.
+// would favor Byzantine replicas, which can reply fastest.
 func (o *origins) selectAlternative(now time.Duration, excluded protocol.MemberID) (selected protocol.MemberID, found bool) {
 	for _, replica := range o.order {
 		if replica == excluded || !o.states[replica].isConnected {

@@ -147,12 +147,12 @@ func TestSlowLinkCausesNoRetries(t *testing.T) {
 func TestTenIdenticalFalseRepliesAreNotAccepted(t *testing.T) {
 	m, c := startLoadedClient(t, 1)
 	for replica := range 10 {
-		m.behaviors[replica].lies = true
+		m.behaviors[replica].forgesReplies = true
 	}
 	c.offerLoad(5 * time.Second)
 	c.requireAllSaved(40 * millisecond)
 	if c.session.GetStatistics().Widenings != 1 || slices.Max(c.subscribed[:10]) != 0 {
-		t.Fatalf("statistics = %+v and subscriptions = %v, expected one widening and no liar", c.session.GetStatistics(), c.subscribed)
+		t.Fatalf("statistics = %+v and subscriptions = %v, expected one widening and no Byzantine replica", c.session.GetStatistics(), c.subscribed)
 	}
 }
 
@@ -228,7 +228,7 @@ func TestRandomFaultsKeepOrderAndExecuteOnce(t *testing.T) {
 		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := newModel(t, 7, seed)
-			m.behaviors[5].lies, m.behaviors[6].lies = true, true
+			m.behaviors[5].forgesReplies, m.behaviors[6].forgesReplies = true, true
 			c := m.addClient(func(config *Config) { config.WindowWeight, config.SendInterval = 20_000, 7*millisecond })
 			for range 40 {
 				replica := m.random.IntN(5)

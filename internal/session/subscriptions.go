@@ -32,7 +32,7 @@ type subscriptions struct {
 	scores            []int
 	confirmationCount int
 	// reference is the first reply confirmed while wide. A replica that sends it late scores 1, so that
-	// the slack goes to slow replicas and not to silent or lying ones.
+	// the slack goes to slow replicas and not to silent or Byzantine ones.
 	reference *protocol.Reply
 }
 

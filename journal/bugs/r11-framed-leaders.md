@@ -15,7 +15,7 @@ rejected on paper, because the origin can treat other correct voters alike, and 
 ## A distant voter that near Byzantine ones make necessary
 
 **Found by** a review of the tests that 13dcc73 weakened. Both are back as they were:
-`TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds` and `TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne`.
+`TestLeaderIsNotSuspectedForTheDistanceOfAVoterThatEveryQuorumNeeds` and `TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne`.
 
 | Cause | Fix |
 |---|---|

@@ -19,7 +19,7 @@ const (
 	// slowRecentTimeouts replaces recentTimeouts beside a slow voter that the write delay does not show. It covers two
 	// writes of peers.MaxWriteDelay, which may pass before a basis has its certificate.
 	slowRecentTimeouts = 16
-	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks excuse a time whose basis has expired.
+	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks validate a time whose basis has expired.
 	wallClockTimeouts = expiryTimeouts / 2
 	// readingIntervals is the number of status intervals between a voter's readings, unless isPrecise.
 	readingIntervals = 2
@@ -94,7 +94,7 @@ func (c *blockClock) IsExpired(basis protocol.Rank) bool {
 	return basis.Compare(c.expired) <= 0
 }
 
-// IsTimeStale reports whether block has batches and a time that may be too old. Wall clocks can only excuse a
+// IsTimeStale reports whether block has batches and a time that may be too old. Wall clocks can only validate a
 // block, which spares a view change after a restart, when every earlier basis counts as expired.
 func (c *blockClock) IsTimeStale(block *protocol.Block) bool {
 	return len(block.Batches) > 0 && c.IsExpired(block.TimeBasis) && c.isOldByWallClocks(block)

@@ -10,7 +10,7 @@ import (
 )
 
 // A replica cannot catch up with a cluster that commits as fast as its link or CPU can follow. So under heavy load each
-// origin admits only the load share of its unlimited rate; see peers.Table.UpdateLoadShare. A voter may lie about its lag,
+// origin admits only the load share of its unlimited rate; see peers.Table.UpdateLoadShare. A voter may misreport its lag,
 // so the limit never applies below heavyBytesPerSecond and is lifted periodically. The heavy load may be that of faulty
 // lanes, so no limit is below the origin's fair share of rejoinBytesPerSecond.
 const (
@@ -26,7 +26,7 @@ const (
 	// limitedTimeouts is the age at which an unlimited rate must be measured again.
 	limitedTimeouts = 20
 	// At peers.MinSustainedShare the lag is probably false, so that age is only pinnedTimeouts, or 0 if the last measurement
-	// exceeded the one before it by risingFactor. A liar could otherwise hold a load at the rate of its first moments.
+	// exceeded the one before it by risingFactor. A Byzantine replica could otherwise hold a load at the rate of its first moments.
 	pinnedTimeouts = 8
 	risingFactor   = 1.1
 	// meanTimeouts is the time constant of a lane's mean rate. It spans a stall by faulty leaders and the burst after it.

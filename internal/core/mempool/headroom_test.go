@@ -51,7 +51,7 @@ func TestHeavyLoadFallsToTheShareOnlyWhileAPeerStaysBehind(t *testing.T) {
 	}
 }
 
-func TestLyingPeerCannotLimitLightLoadOrCompoundTheLimit(t *testing.T) {
+func TestByzantinePeerCannotLimitLightLoadOrCompoundTheLimit(t *testing.T) {
 	for bytesPerSecond, minimum := range map[int]float64{8 << 20: 0.99, 80 << 20: 0.61} {
 		for second, actual := range measureAdmission(bytesPerSecond, 60, peers.MinSustainedShare, func(int) bool { return true }) {
 			if actual < minimum {

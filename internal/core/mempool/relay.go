@@ -55,7 +55,7 @@ func (l *Lanes) handleForwardedBatch(relay protocol.MemberID, item *Item) {
 	}
 	var err error
 	l.runtime.Submit(environment.QueueVerify, func() {
-		// The full check covers the origin's signature, which is checked alone only to assign the blame.
+		// The full check covers the origin's signature, which is checked alone only to attribute a failure.
 		if isValid = isCombined && l.committee.VerifyBatch(batch) == nil; !isValid {
 			err = l.committee.VerifyOriginSignature(batch)
 		}

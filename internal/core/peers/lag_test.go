@@ -76,7 +76,7 @@ func TestClusterSettlesAtTheRateOfItsSlowestVoter(t *testing.T) {
 }
 
 func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
-	const liarCount, turnTime, duration = 10, 5 * time.Second, 20 * time.Minute
+	const byzantineCount, turnTime, duration = 10, 5 * time.Second, 20 * time.Minute
 	// The initial reserves are used up by then.
 	const measuredFrom = 10 * time.Minute
 	for name, test := range map[string]struct {
@@ -88,8 +88,8 @@ func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
 		"returning in rotation": {isLoadHeavy: true, takesTurns: true, expectedShare: 0.62},
 	} {
 		model := newLagModel(31)
-		for liar := range protocol.MemberID(liarCount) {
-			model.reportProgress(liar+1, 0)
+		for byzantineID := range protocol.MemberID(byzantineCount) {
+			model.reportProgress(byzantineID+1, 0)
 		}
 		var shareSum, tickCount float64
 		for model.clock.now < duration {
@@ -97,11 +97,11 @@ func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
 				shareSum += share
 				tickCount++
 			}
-			for liar := range protocol.MemberID(liarCount) {
+			for byzantineID := range protocol.MemberID(byzantineCount) {
 				// A turn overlaps the next one by the time in which a lag becomes long.
-				isTurn := (model.clock.now+time.Duration(liar)*turnTime)%(liarCount*turnTime) < turnTime+1500*time.Millisecond
+				isTurn := (model.clock.now+time.Duration(byzantineID)*turnTime)%(byzantineCount*turnTime) < turnTime+1500*time.Millisecond
 				if isTurn || !test.takesTurns {
-					model.reportProgress(liar+1, 0)
+					model.reportProgress(byzantineID+1, 0)
 				}
 			}
 		}
@@ -132,25 +132,25 @@ func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
 }
 
 func TestTenVotersThatWereNotAbsentShareOneReserve(t *testing.T) {
-	const liarCount, turnTime, claimedLag = 10, 20 * time.Second, 1400 * time.Millisecond
+	const byzantineCount, turnTime, claimedLag = 10, 20 * time.Second, 1400 * time.Millisecond
 	model := newLagModel(31)
 	model.table.UpdateLoadShare(false)
 	var spentSeconds float64
-	for liar := range protocol.MemberID(liarCount) {
-		model.reportProgress(liar+1, 0)
+	for byzantineID := range protocol.MemberID(byzantineCount) {
+		model.reportProgress(byzantineID+1, 0)
 	}
 	// certifiedHistory has one value for each tick.
 	certifiedHistory := make([]float64, claimedLag/model.table.timing.TickInterval())
-	for model.clock.now < liarCount*turnTime {
+	for model.clock.now < byzantineCount*turnTime {
 		share := model.runTick(true)
 		spentSeconds += max(1-share/MinSustainedShare, 0) * model.table.timing.TickInterval().Seconds()
 		certifiedHistory = append(certifiedHistory[1:], model.certified)
-		for liar := range protocol.MemberID(liarCount) {
+		for byzantineID := range protocol.MemberID(byzantineCount) {
 			executed := model.certified
-			if model.clock.now/turnTime == time.Duration(liar) {
+			if model.clock.now/turnTime == time.Duration(byzantineID) {
 				executed = certifiedHistory[0]
 			}
-			model.reportProgress(liar+1, executed)
+			model.reportProgress(byzantineID+1, executed)
 		}
 	}
 	if spentSeconds < 8 || spentSeconds > 9 {

@@ -152,7 +152,7 @@ func (p *Placement) getDistances() []byte {
 }
 
 // getCost estimates what leader adds to the latency of a request, in milliseconds of round trip: the distance
-// from a median origin plus that to a quorum. Both are ranks, so liars keep them within the correct voters'.
+// from a median origin plus that to a quorum. Both are ranks, so Byzantine replicas keep them within the correct voters'.
 func (p *Placement) getCost(leader protocol.MemberID) (cost int, isKnown bool) {
 	var counts [unknownDistance + 1]int
 	for _, voter := range p.table.committee.ListVoters() {

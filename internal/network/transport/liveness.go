@@ -8,7 +8,7 @@ import (
 )
 
 // liveness is the state of checkLiveness for one session. It counts ticks instead of time, so that a
-// process that was paused or starved of CPU does not blame its peers.
+// process that was paused or starved of CPU does not suspect its peers.
 type liveness struct {
 	receivedSize     uint64
 	acknowledgedSize uint64

@@ -134,14 +134,14 @@ func TestParticipantReadsExactlyItsInstructionsWhileFReplicasHideSome(t *testing
 	hideNewest := func(config *HandlerConfig) {
 		config.GetLastLinkedSequence = func(protocol.MemberID) (_, _ protocol.Sequence, _ error) { return sparseInterval + 1, blockCount, nil }
 	}
-	for _, lie := range []func(*HandlerConfig){func(*HandlerConfig) {}, hidePayments, hideNewest} {
-		for firstLiar := range replicaCount - 1 {
+	for _, falsifyConfig := range []func(*HandlerConfig){func(*HandlerConfig) {}, hidePayments, hideNewest} {
+		for firstByzantine := range replicaCount - 1 {
 			synctest.Test(t, func(t *testing.T) {
 				f := newParticipantFixture(t)
-				for _, liar := range []int{firstLiar, firstLiar + 1} {
-					config := f.handlers[liar].config
-					lie(&config)
-					f.handlers[liar] = NewHandler(config)
+				for _, byzantineID := range []int{firstByzantine, firstByzantine + 1} {
+					config := f.handlers[byzantineID].config
+					falsifyConfig(&config)
+					f.handlers[byzantineID] = NewHandler(config)
 				}
 				for _, member := range []protocol.MemberID{denseMember, sparseMember, idleMember} {
 					instructions, err := f.readInstructions(t, member)
@@ -156,8 +156,8 @@ func TestParticipantReadsExactlyItsInstructionsWhileFReplicasHideSome(t *testing
 func TestFollowerPassesReplicasThatHideNewBlocksAndPollsCheaplyWhenIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newParticipantFixture(t)
-		for liar, executed := range map[int]protocol.Sequence{1: sparseInterval, 2: blockCount} {
-			f.handlers[liar].config.GetLastLinkedSequence = func(protocol.MemberID) (_, _ protocol.Sequence, _ error) { return 0, executed, nil }
+		for byzantineID, executed := range map[int]protocol.Sequence{1: sparseInterval, 2: blockCount} {
+			f.handlers[byzantineID].config.GetLastLinkedSequence = func(protocol.MemberID) (_, _ protocol.Sequence, _ error) { return 0, executed, nil }
 		}
 		start := time.Now()
 		entries, next, err := f.newReader(sparseMember).ReadEntries(t.Context(), blockCount-sparseInterval, query.HeadSequence)

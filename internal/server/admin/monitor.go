@@ -29,7 +29,7 @@ func (v epochView) compare(other epochView) int {
 	return cmp.Or(cmp.Compare(v.epoch, other.epoch), cmp.Compare(v.view, other.view))
 }
 
-// Monitor judges which replicas are available. Staleness is measured in time, not blocks, because a
+// Monitor determines which replicas are available. Staleness is measured in time, not blocks, because a
 // claim is always somewhat old and the block rate depends on the load.
 type Monitor struct {
 	getRawStatus func() Status
@@ -145,7 +145,7 @@ func getCondition(replica *Replica, required position, window time.Duration) str
 }
 
 // getClusterPosition returns this replica's own position, or the (f+1)-th highest claim of a voter if
-// that is higher. A correct replica has reached it, so f liars cannot make the others look stale.
+// that is higher. A correct replica has reached it, so f Byzantine replicas cannot make the others look stale.
 func getClusterPosition(status *Status) position {
 	views, sequences := make([]epochView, len(status.Replicas)), make([]uint64, len(status.Replicas))
 	for index, replica := range status.Replicas {

@@ -87,7 +87,7 @@ type Status struct {
 	CanRestart bool `json:"can_restart"`
 	// CanReplaceDisk is true if CanRestart and History.IsRedundant are.
 	CanReplaceDisk bool `json:"can_replace_disk"`
-	// IsQuorumForming is true for two windows after a quorum has become reachable. The conditions then blame nobody.
+	// IsQuorumForming is true for two windows after a quorum has become reachable. The conditions then name no replica.
 	IsQuorumForming bool `json:"quorum_forming"`
 	// Settlement is one of the Settlement constants.
 	Settlement string `json:"settlement"`

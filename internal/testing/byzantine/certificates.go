@@ -10,11 +10,11 @@ import (
 type forgery int
 
 const (
-	// forgeryRelabeled attributes the liar's signature to other replicas.
+	// forgeryRelabeled attributes the Byzantine replica's signature to other replicas.
 	forgeryRelabeled forgery = iota
-	// forgeryShort holds only the liar's valid signature.
+	// forgeryShort holds only the Byzantine replica's valid signature.
 	forgeryShort
-	// forgeryRepeated repeats the liar's valid signature.
+	// forgeryRepeated repeats the Byzantine replica's valid signature.
 	forgeryRepeated
 	// forgeryForeign is forgeryRelabeled under another cluster ID.
 	forgeryForeign
@@ -23,7 +23,7 @@ const (
 
 func (b *Replica) chooseForgery() forgery { return forgery(b.random.IntN(int(forgeryCount))) }
 
-// forgeSet returns copies of the liar's own statement that stand in for count signers.
+// forgeSet returns copies of the Byzantine replica's own statement that stand in for count signers.
 func forgeSet[T any](method forgery, own T, count int, getSignature func(*T) *protocol.ReplicaSignature) []T {
 	statements := slices.Repeat([]T{own}, count)
 	if method == forgeryShort {
@@ -74,7 +74,7 @@ func (b *Replica) forgeCertificate(method forgery) protocol.Message {
 	}
 }
 
-// findOwnViewAbove returns the first view above view that the liar leads, or the next if it is no voter.
+// findOwnViewAbove returns the first view above view that the Byzantine replica leads, or the next if it is no voter.
 func (b *Replica) findOwnViewAbove(view protocol.View) protocol.View {
 	for view++; b.Committee.Leader(view) != b.Self && b.Committee.IsVoter(b.Self); {
 		view++
@@ -82,7 +82,7 @@ func (b *Replica) findOwnViewAbove(view protocol.View) protocol.View {
 	return view
 }
 
-// newCertificateReplayer rebroadcasts a uniform sample of the genuine signed messages that the liar
+// newCertificateReplayer rebroadcasts a uniform sample of the genuine signed messages that the Byzantine replica
 // has received, however old.
 func newCertificateReplayer(b *Replica) behavior {
 	const samplesPerKind = 8

@@ -7,15 +7,15 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// Coalition is an adaptive adversary: liars that share their memory, see all traffic and follow rules
-// that change with the phase of a schedule. All of its liars run on one goroutine.
+// Coalition is an adaptive adversary: Byzantine replicas that share their memory, see all traffic and follow rules
+// that change with the phase of a schedule. All of its Byzantine replicas run on one goroutine.
 type Coalition struct {
 	rules     []Rule
 	rejoiners []protocol.MemberID
 	// phaseStarts holds the start time of each phase that has begun, on the clock of recorder.
 	phaseStarts []time.Duration
 	active      []*Rule
-	// recorder is the first liar. It records and replays messages, and must not restart.
+	// recorder is the first Byzantine replica. It records and replays messages, and must not restart.
 	recorder *Replica
 	hedges   hedgeEstimator
 	recorded [protocol.KindCount]messageLog
@@ -30,7 +30,7 @@ func NewCoalition(rules []Rule, rejoiners []protocol.MemberID) *Coalition {
 	return &Coalition{rules: rules, rejoiners: rejoiners, hedges: hedgeEstimator{}}
 }
 
-// ListBehaviors returns the behaviors that the rules name, which each liar needs in Config.Behaviors.
+// ListBehaviors returns the behaviors that the rules name, which each Byzantine replica needs in Config.Behaviors.
 func (c *Coalition) ListBehaviors() []string {
 	return slices.DeleteFunc(ListBehaviors(), func(name string) bool { return !c.hasAction(name) })
 }
@@ -91,7 +91,7 @@ func (c *Coalition) ObserveMessage(from, to protocol.MemberID, message protocol.
 	}
 }
 
-// GetLongestHedgeDelay returns the longest time for which a correct replica has waited for a liar's response
+// GetLongestHedgeDelay returns the longest time for which a correct replica has waited for a Byzantine replica's response
 // without repeating its request.
 func (c *Coalition) GetLongestHedgeDelay() (longest time.Duration) {
 	for _, model := range c.hedges {
@@ -141,7 +141,7 @@ func (c *Coalition) addByzantineReplica(b *Replica) behavior {
 	}
 	accept := func(from protocol.MemberID, message protocol.Message) bool {
 		isIgnored := slices.ContainsFunc(c.active, func(rule *Rule) bool {
-			// Colluders would otherwise pass on what every liar is to ignore.
+			// Colluders would otherwise pass on what every Byzantine replica is to ignore.
 			return rule.Action == ActionIgnore && rule.selectsMessage(message) && (rule.Peers == PeersAll && c.meetsCondition(rule, b) || c.selectsPeer(rule, b, from))
 		})
 		request, isBatchRequest := message.(*protocol.BatchRequest)

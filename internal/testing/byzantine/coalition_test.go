@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/internal/testing/simulation"
 )
 
-// serveRejoiner returns the trace digest of a run in which replica 0 catches up from the liar alone.
+// serveRejoiner returns the trace digest of a run in which replica 0 catches up from the Byzantine replica alone.
 func serveRejoiner(t *testing.T, rules ...byzantine.Rule) uint64 {
 	t.Helper()
 	rejoiners := []protocol.MemberID{0}

@@ -60,7 +60,7 @@ func (f *fork) replaceProposal(proposal *protocol.Proposal) *protocol.Proposal {
 	return f.byzantineReplica.NewProposal(f.tip)
 }
 
-// collectVotes starts both tallies of the fork's tip with the liar's own vote.
+// collectVotes starts both tallies of the fork's tip with the Byzantine replica's own vote.
 func (f *fork) collectVotes() {
 	for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
 		own := f.byzantineReplica.NewVote(phase, f.tip.ID())

@@ -21,7 +21,7 @@ type hedgeEstimator map[protocol.MemberID]*requesterModel
 
 type requesterModel struct {
 	delay, longestHedgeDelay time.Duration
-	// open lists the requests that liars have received and not answered.
+	// open lists the requests that Byzantine replicas have received and not answered.
 	open []openRequest
 }
 

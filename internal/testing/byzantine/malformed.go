@@ -37,7 +37,7 @@ func newInvalidProposer(b *Replica) behavior {
 
 // invalidateBlock breaks one rule of block. orderedBatch, unless nil, is in an earlier block.
 func (b *Replica) invalidateBlock(block protocol.Block, orderedBatch *protocol.BatchRef) *protocol.Block {
-	victim := b.correctReplicas[b.random.IntN(len(b.correctReplicas))]
+	target := b.correctReplicas[b.random.IntN(len(b.correctReplicas))]
 	appendBatch := func(ref protocol.BatchRef) {
 		block.Batches = append(slices.Clip(block.Batches), ref)
 		block.TotalBytes += uint64(ref.Size)
@@ -53,11 +53,11 @@ func (b *Replica) invalidateBlock(block protocol.Block, orderedBatch *protocol.B
 		position := protocol.Position{Incarnation: math.MaxUint64, Number: 1}
 		appendBatch(protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: origin, Position: position}, Digest: b.newRandomHash()})
 	case choice == 3:
-		// This entry would void every claim of the victim.
-		block.Recoveries = []protocol.Recovery{{Replica: victim, Sequence: math.MaxUint64}}
+		// This entry would void every claim of the target.
+		block.Recoveries = []protocol.Recovery{{Replica: target, Sequence: math.MaxUint64}}
 	case choice == 4:
-		request := *b.NewRecoveryRequest(protocol.Nonce{1}, block.GetRecovery(victim).Sequence)
-		request.Signer = victim
+		request := *b.NewRecoveryRequest(protocol.Nonce{1}, block.GetRecovery(target).Sequence)
+		request.Signer = target
 		parent := protocol.Block{Sequence: block.Sequence - 1, Hash: block.Parent, TotalBytes: block.TotalBytes - block.PayloadSize(), Recoveries: block.Recoveries}
 		return b.Committee.NewChild(&parent, protocol.BlockContent{View: block.View, Batches: block.Batches, RecoveryRequests: []protocol.RecoveryRequest{request}})
 	case choice == 5:

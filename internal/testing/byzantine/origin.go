@@ -79,7 +79,7 @@ func newBatchFlooder(b *Replica) behavior {
 func newRequestForger(b *Replica) behavior {
 	var genuine protocol.Run
 	forge := func() {
-		// Another liar may have sent a request with an unknown key, which SubmitRequests does not accept.
+		// Another Byzantine replica may have sent a request with an unknown key, which SubmitRequests does not accept.
 		if genuine == nil || int(genuine[0].Key) >= len(b.Committee.ClientKeys) {
 			return
 		}

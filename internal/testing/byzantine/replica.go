@@ -24,14 +24,14 @@ const (
 	activationPollInterval = 20 * time.Millisecond
 )
 
-// Config describes one liar.
+// Config describes one Byzantine replica.
 type Config struct {
 	Identity protocol.Identity
 	// FindSigner, if set, returns the private half of a replica key of a later epoch.
 	FindSigner func(signing.PublicKey) signing.Signer
 	// Behaviors are names from ListBehaviors. Outgoing messages pass through them in this order.
 	Behaviors []string
-	// Colluders are the other liars. Liars with equal sets choose the same targets.
+	// Colluders are the other Byzantine replicas. Byzantine replicas with equal sets choose the same targets.
 	Colluders []protocol.MemberID
 	// CensoredMember is the member whose requests the censor behavior excludes.
 	CensoredMember protocol.MemberID
@@ -139,7 +139,7 @@ type Replica struct {
 	viewChanges []*protocol.ViewChange
 }
 
-// New returns a liar that acts through inner.
+// New returns a Byzantine replica that acts through inner.
 func New(inner environment.Environment, config Config) (*Replica, error) {
 	config.MessageRate = cmp.Or(config.MessageRate, defaultMessageRate)
 	config.Timeout = cmp.Or(config.Timeout, config.Identity.Committee.BaseTimeout)
@@ -229,7 +229,7 @@ func (b *Replica) pollActivation() {
 	b.After(activationPollInterval, b.pollActivation)
 }
 
-// AcceptMessage shows the liar an incoming message and reports whether the node should receive it.
+// AcceptMessage shows the Byzantine replica an incoming message and reports whether the node should receive it.
 // Call it on the loop.
 func (b *Replica) AcceptMessage(from protocol.MemberID, message protocol.Message) bool {
 	if viewChange, ok := message.(*protocol.ViewChange); ok && viewChange.Claim.Signer == from && b.Committee.IsVoter(from) {

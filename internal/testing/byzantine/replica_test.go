@@ -56,7 +56,7 @@ func TestSyncStormKeepsItsRateAndSignsValidly(t *testing.T) {
 	})
 }
 
-// exerciseByzantineReplica makes the liar a follower, an origin, a server and a leader. It returns the trace digest.
+// exerciseByzantineReplica makes the Byzantine replica a follower, an origin, a server and a leader. It returns the trace digest.
 func exerciseByzantineReplica(t *testing.T, behaviors ...string) (digest uint64) {
 	t.Helper()
 	runWithByzantineReplica(t, behaviors, func(s *simulation.Simulation) {
@@ -71,7 +71,7 @@ func exerciseByzantineReplica(t *testing.T, behaviors ...string) (digest uint64)
 		s.RunFor(500 * time.Millisecond)
 		s.Shutdown(byzantineReplica, func() { s.Start(byzantineReplica) })
 		s.RunFor(500 * time.Millisecond)
-		// Only the liar can serve the replica that lost its disk.
+		// Only the Byzantine replica can serve the replica that lost its disk.
 		s.ReplaceDisk(3, memoryfs.New())
 		s.Drop(simulation.MatchKinds(protocol.KindManifestResponse, protocol.KindBatchResponse).SentBy(0, 1))
 		s.Start(3)

@@ -12,7 +12,7 @@ func (b *Replica) IsForgingReplies() bool {
 	return isActive != nil && isActive.Load()
 }
 
-// ForgeReplies returns a false report of success for each request, without ordering it. Every liar
+// ForgeReplies returns a false report of success for each request, without ordering it. Every Byzantine replica
 // returns the same replies. It is safe for concurrent use.
 func (b *Replica) ForgeReplies(requests []*protocol.Request) []protocol.Reply {
 	b.recordAction("false-replies")

@@ -15,7 +15,7 @@ import (
 const (
 	// ActionWithhold drops outgoing messages.
 	ActionWithhold = "withhold"
-	// ActionIgnore drops incoming messages, which keeps that part of the liar's state old.
+	// ActionIgnore drops incoming messages, which keeps that part of the Byzantine replica's state old.
 	ActionIgnore = "ignore"
 	// ActionDelay sends messages after Delay.
 	ActionDelay = "delay"
@@ -85,7 +85,7 @@ func ListGroupSelectors() []string {
 	return slices.Concat(slices.Sorted(maps.Values(classSelectors)), slices.Sorted(maps.Values(phaseSelectors)))
 }
 
-// Rule is something that every liar of a Coalition does from FirstPhase through LastPhase.
+// Rule is something that every Byzantine replica of a Coalition does from FirstPhase through LastPhase.
 type Rule struct {
 	FirstPhase int `json:"first_phase"`
 	LastPhase  int `json:"last_phase"`

@@ -31,7 +31,7 @@ func TestTopologyFindsQuorums(t *testing.T) {
 			step: scenario.Step{Action: scenario.Isolate, OneWay: scenario.Incoming}, resolved: resolvedStep{ids: []int{1}},
 			connected: []int{0, 2, 3, 4, 5, 6}, canCommit: true,
 		},
-		"a quorum only with a liar": {step: scenario.Step{Action: scenario.Isolate}, resolved: resolvedStep{ids: []int{0, 1}}, byzantineReplicas: []int{6}, canCommit: true},
+		"a quorum only with a Byzantine replica": {step: scenario.Step{Action: scenario.Isolate}, resolved: resolvedStep{ids: []int{0, 1}}, byzantineReplicas: []int{6}, canCommit: true},
 	}
 	for name, test := range tests {
 		topology := topology{voters: []int{0, 1, 2, 3, 4, 5, 6}, isByzantine: make([]bool, 7), isUp: slices.Repeat([]bool{true}, 7), cuts: network.Cuts{}}

@@ -16,7 +16,7 @@ import (
 // counterReading holds the metrics of each replica at the start of a phase, or at the end of the last.
 type counterReading []metricsPage
 
-// metricsPage is empty if the replica lies or did not answer.
+// metricsPage is empty if the replica is Byzantine or did not answer.
 type metricsPage struct {
 	text      string
 	processID int

@@ -82,7 +82,7 @@ func (r *runner) waitForAgreement(ctx context.Context) error {
 	})
 }
 
-// proveVotes stops the liars, then the replicas that returned least recently, until exactly a quorum
+// proveVotes stops the Byzantine replicas, then the replicas that returned least recently, until exactly a quorum
 // remains. A request that is then saved needed the vote of every one of them.
 func (r *runner) proveVotes(ctx context.Context) error {
 	var correct []int

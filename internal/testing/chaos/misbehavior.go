@@ -15,13 +15,13 @@ import (
 	"mirova.example/viewsync/internal/testing/chaos/scenario"
 )
 
-// The runner and a liar communicate through empty files in the liar's directory, which outlast a restart.
+// The runner and a Byzantine replica communicate through empty files in the Byzantine replica's directory, which outlast a restart.
 const (
 	activationFilePrefix = "liar-activated-"
 	actionFilePrefix     = "liar-acted-"
 )
 
-// misbehavior holds what the runner knows about liars and misbehaving clients.
+// misbehavior holds what the runner knows about Byzantine replicas and misbehaving clients.
 type misbehavior struct {
 	clients          sync.WaitGroup
 	cancelClients    context.CancelFunc
@@ -29,7 +29,7 @@ type misbehavior struct {
 	equivocatorCount int
 }
 
-// NewByzantineHooks returns the IsActivated and OnFirstAction hooks of the liar that runs in directory.
+// NewByzantineHooks returns the IsActivated and OnFirstAction hooks of the Byzantine replica that runs in directory.
 func NewByzantineHooks(directory string, logger *slog.Logger) (isActivated func(behavior string) bool, onFirstAction func(behavior string)) {
 	isActivated = func(behavior string) bool { return hasFile(directory, activationFilePrefix+behavior) }
 	return isActivated, func(behavior string) {
@@ -44,7 +44,7 @@ func hasFile(directory, name string) bool {
 	return err == nil
 }
 
-// prepareMisbehavior activates liars and clients with the load, unless a step does so later.
+// prepareMisbehavior activates Byzantine replicas and clients with the load, unless a step does so later.
 func (r *runner) prepareMisbehavior(ctx context.Context) error {
 	r.readCounters(ctx)
 	if r.scenario.HasAction(scenario.Activate) {
@@ -53,7 +53,7 @@ func (r *runner) prepareMisbehavior(ctx context.Context) error {
 	return r.activateMisbehavior(ctx, nil)
 }
 
-// activateMisbehavior starts the liars' behaviors. If behaviors is empty, it starts all, and the misbehaving clients.
+// activateMisbehavior starts the Byzantine replicas' behaviors. If behaviors is empty, it starts all, and the misbehaving clients.
 func (r *runner) activateMisbehavior(ctx context.Context, behaviors []string) error {
 	if len(r.byzantineReplicas) > 0 || len(r.scenario.Clients) > 0 {
 		r.recordFault()
@@ -103,7 +103,7 @@ func (r *runner) stopClients() {
 }
 
 // checkMisbehavior ends the misbehaving clients, and requires that every behavior was exercised and
-// that the evidence accuses only liars.
+// that the evidence accuses only Byzantine replicas.
 func (r *runner) checkMisbehavior(ctx context.Context) error {
 	r.readCounters(ctx)
 	r.stopClients()
@@ -112,7 +112,7 @@ func (r *runner) checkMisbehavior(ctx context.Context) error {
 		if !slices.ContainsFunc(r.byzantineReplicas, func(id int) bool {
 			return hasFile(config.GetReplicaPath(r.cluster.Directory, id), actionFilePrefix+behavior)
 		}) {
-			r.addViolation(violationExpectation, "no liar exercised the behavior %s", behavior)
+			r.addViolation(violationExpectation, "no Byzantine replica exercised the behavior %s", behavior)
 		}
 	}
 	return r.checkEvidence(ctx)
@@ -148,7 +148,7 @@ func (r *runner) checkEvidence(ctx context.Context) error {
 		}
 	}
 	if r.equivocatorCount = len(accused); len(holders) > 0 {
-		r.addEvent(fmt.Sprintf("verified the evidence of %d replicas against %d liars", len(holders), len(accused)))
+		r.addEvent(fmt.Sprintf("verified the evidence of %d replicas against %d Byzantine replicas", len(holders), len(accused)))
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ type Options struct {
 	// Directory is an empty directory for the cluster's files. The caller removes it.
 	Directory string
 	// GetCommand returns the program and arguments that run a replica. behaviors is empty for a
-	// correct replica; liars lists the replicas that have any.
+	// correct replica; byzantineReplicas lists the replicas that have any.
 	GetCommand func(directory string, behaviors []string, byzantineReplicas []int) []string
 	// GetUpgradedCommand is GetCommand for a correct replica that also supports the next protocol version.
 	GetUpgradedCommand func(directory string) []string
@@ -215,7 +215,7 @@ func (r *runner) startCluster(ctx context.Context) error {
 	return nil
 }
 
-// restoreFirstLeader changes views until the replica that leads view 1 leads again. Liars are selected
+// restoreFirstLeader changes views until the replica that leads view 1 leads again. Byzantine replicas are selected
 // before the cluster starts, and a slow start can skip view 1.
 func (r *runner) restoreFirstLeader(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*localcluster.StartTimeout)

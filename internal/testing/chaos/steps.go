@@ -215,7 +215,7 @@ func (r *runner) publishTopology(c change) {
 	for _, id := range r.cluster.ListRunning() {
 		running.isUp[id] = slices.Contains(running.voters, id)
 	}
-	// The step took effect between c.began and now. Each list gets the bounds that cannot blame the cluster wrongly.
+	// The step took effect between c.began and now. Each list gets the bounds that cannot report a false violation.
 	// Like the times in the history, they follow the monotonic clock, so that a step of the wall clock moves neither.
 	began, now := r.start.Add(c.began.Sub(r.start)), r.start.Add(time.Since(r.start))
 	r.noCommit.update(!running.canCommit(), now, began)

@@ -97,7 +97,7 @@ func (t *topology) findConnectedQuorum() []int {
 	return nil
 }
 
-// canCommit reports whether any quorum, liars included, could exchange messages over any path. If it
+// canCommit reports whether any quorum, Byzantine replicas included, could exchange messages over any path. If it
 // is false, nothing may be saved.
 func (t *topology) canCommit() bool {
 	isVisited := make([]bool, len(t.isUp))
@@ -123,7 +123,7 @@ func (t *topology) canCommit() bool {
 	return false
 }
 
-// hasVotingQuorum reports whether a quorum of replicas that can vote, liars included, all reach each other.
+// hasVotingQuorum reports whether a quorum of replicas that can vote, Byzantine replicas included, all reach each other.
 func (t *topology) hasVotingQuorum(hasLostVotes func(replica int) bool) bool {
 	voters := topology{isByzantine: make([]bool, len(t.isUp)), isUp: make([]bool, len(t.isUp)), voters: t.voters, cuts: t.cuts, hungDisks: t.hungDisks}
 	for replica, isUp := range t.isUp {

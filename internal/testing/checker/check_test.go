@@ -12,8 +12,8 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// victim is the index of the request that the tests falsify. Its block is not among the final tailLength.
-const victim = 50
+// falsifiedIndex is the index of the request that the tests falsify. Its block is not among the final tailLength.
+const falsifiedIndex = 50
 
 func TestGetQuorum(t *testing.T) {
 	for replicaCount, expected := range map[int]int{4: 3, 5: 4, 6: 4, 7: 5, 31: 21, 32: 22, 100: 67} {
@@ -30,18 +30,18 @@ func TestFalsifiedRecordsAreViolations(t *testing.T) {
 	}{
 		"unchanged": {func(*run) {}, nil},
 		"a log with a gap and a short log": {func(r *run) {
-			r.logs[1].entries[victim] = nil
-			r.logs[2].entries = r.logs[2].entries[:victim]
+			r.logs[1].entries[falsifiedIndex] = nil
+			r.logs[2].entries = r.logs[2].entries[:falsifiedIndex]
 		}, nil},
-		"an unknown request that executed": {func(r *run) { r.records[victim].Outcome = history.Unknown }, nil},
+		"an unknown request that executed": {func(r *run) { r.records[falsifiedIndex].Outcome = history.Unknown }, nil},
 		"a retry that was ordered again": {func(r *run) {
-			r.rewriteLogs(append(r.requests, r.requests[victim]))
+			r.rewriteLogs(append(r.requests, r.requests[falsifiedIndex]))
 		}, nil},
 
 		"lost from every log": {func(r *run) { r.rewriteLogs(r.requests[:len(r.requests)-1]) }, []Kind{Lost}},
-		"replaced content":    {func(r *run) { r.records[victim].Instructions[0] = []byte{9} }, []Kind{Lost}},
+		"replaced content":    {func(r *run) { r.records[falsifiedIndex].Instructions[0] = []byte{9} }, []Kind{Lost}},
 		"skipped by the replicas": {func(r *run) {
-			r.logs[0].findEntry(r.records[victim]).Results.Data = []byte{1, 0}
+			r.logs[0].findEntry(r.records[falsifiedIndex]).Results.Data = []byte{1, 0}
 			r.logs = r.logs[:1]
 		}, []Kind{Lost}},
 		"reordered in every log": {func(r *run) {
@@ -51,14 +51,14 @@ func TestFalsifiedRecordsAreViolations(t *testing.T) {
 			r.rewriteLogs(requests)
 		}, []Kind{Reordered}},
 		"ordered before a request that was already saved": {func(r *run) {
-			first, second := r.records[victim], r.records[victim+1]
+			first, second := r.records[falsifiedIndex], r.records[falsifiedIndex+1]
 			first.Sent, first.Done, second.Sent, second.Done = second.Sent, second.Done, first.Sent, first.Done
-			r.records[victim], r.records[victim+1] = second, first
+			r.records[falsifiedIndex], r.records[falsifiedIndex+1] = second, first
 		}, []Kind{Reordered}},
 		"executed twice": {func(r *run) {
-			r.rewriteLogs(append(r.requests, r.requests[victim]))
+			r.rewriteLogs(append(r.requests, r.requests[falsifiedIndex]))
 			for _, log := range r.logs {
-				log.entries[len(log.entries)-1].Results.Data = log.findEntry(r.records[victim]).Results.Data
+				log.entries[len(log.entries)-1].Results.Data = log.findEntry(r.records[falsifiedIndex]).Results.Data
 			}
 		}, []Kind{Duplicated}},
 		"resubmitted under a new number": {func(r *run) {
@@ -67,26 +67,26 @@ func TestFalsifiedRecordsAreViolations(t *testing.T) {
 			again.Sign(r.committee, r.identities[0].Signer)
 			r.rewriteLogs(append(r.requests, &again))
 		}, []Kind{Unrequested}},
-		"refused but executed": {func(r *run) { r.records[victim].Outcome = history.Refused }, []Kind{Unrequested}},
+		"refused but executed": {func(r *run) { r.records[falsifiedIndex].Outcome = history.Refused }, []Kind{Unrequested}},
 		"forked early": {func(r *run) {
-			r.logs[2], _ = r.executeRequests(slices.Delete(slices.Clone(r.requests), victim, victim+1))
+			r.logs[2], _ = r.executeRequests(slices.Delete(slices.Clone(r.requests), falsifiedIndex, falsifiedIndex+1))
 		}, []Kind{Forked}},
 		"forked beyond the reference": {func(r *run) {
-			r.logs[1], _ = r.executeRequests(append(slices.Clone(r.requests), r.requests[victim]))
-			r.logs[2], _ = r.executeRequests(append(slices.Clone(r.requests), r.requests[victim+1]))
+			r.logs[1], _ = r.executeRequests(append(slices.Clone(r.requests), r.requests[falsifiedIndex]))
+			r.logs[2], _ = r.executeRequests(append(slices.Clone(r.requests), r.requests[falsifiedIndex+1]))
 		}, []Kind{Forked}},
-		"wrong outcome at the client": {func(r *run) { r.records[victim].Results[0] = []byte{byte(payment.ReasonDuplicateID)} }, []Kind{WrongOutcome}},
+		"wrong outcome at the client": {func(r *run) { r.records[falsifiedIndex].Results[0] = []byte{byte(payment.ReasonDuplicateID)} }, []Kind{WrongOutcome}},
 		"wrong outcome on one replica": {func(r *run) {
-			r.logs[3].findEntry(r.records[victim]).Results.Data[4] ^= 1
+			r.logs[3].findEntry(r.records[falsifiedIndex]).Results.Data[4] ^= 1
 		}, []Kind{WrongOutcome}},
 		"wrong outcome everywhere": {func(r *run) {
-			r.records[victim].Results[0][0] ^= 1
+			r.records[falsifiedIndex].Results[0][0] ^= 1
 			for _, log := range r.logs {
-				log.findEntry(r.records[victim]).Results.Data[4] ^= 1
+				log.findEntry(r.records[falsifiedIndex]).Results.Data[4] ^= 1
 			}
 		}, []Kind{WrongOutcome}},
 		"a block with another parent": {func(r *run) {
-			r.logs[0].entries[victim].Block.Parent[0] ^= 1
+			r.logs[0].entries[falsifiedIndex].Block.Parent[0] ^= 1
 			r.logs = r.logs[:1]
 		}, []Kind{BrokenChain}},
 		"a commit certificate with a repeated signer": {func(r *run) {
@@ -101,7 +101,7 @@ func TestFalsifiedRecordsAreViolations(t *testing.T) {
 			r.statuses.AddStatus(Status{View: 0})
 		}, []Kind{Regressed}},
 		"saved without a quorum": {func(r *run) {
-			r.noQuorum = []Interval{{r.records[victim].Sent, r.records[victim].Done}}
+			r.noQuorum = []Interval{{r.records[falsifiedIndex].Sent, r.records[falsifiedIndex].Done}}
 		}, []Kind{CommitWithoutQuorum}},
 	}
 	for name, test := range tests {
@@ -123,7 +123,7 @@ func TestFalsifiedRecordsAreViolations(t *testing.T) {
 
 func TestUnsuitableReferenceIsAnError(t *testing.T) {
 	r := newRun(t, 2*segmentLength+tailLength)
-	r.logs[0].entries = r.logs[0].entries[:victim]
+	r.logs[0].entries = r.logs[0].entries[:falsifiedIndex]
 	if _, _, err := r.checkRun(); err == nil || !strings.Contains(err.Error(), "longer log") {
 		t.Errorf("error = %v, expected a request for the longer log", err)
 	}

@@ -34,7 +34,7 @@ type ClientKind struct {
 	usesKeepAlive bool
 }
 
-// workload sends a few related requests. It asserts nothing, because Check judges the record.
+// workload sends a few related requests. It asserts nothing, because Check evaluates the record.
 type workload func(*client, context.Context)
 
 // client is one sequential caller behind a proxy of its own.

@@ -22,7 +22,7 @@ import (
 
 const (
 	correctReplica, byzantineReplica = "correct-replica", "byzantine-replica"
-	// A Byzantine replica logs these once it has lied in each way.
+	// A Byzantine replica logs these once it has misbehaved in each way.
 	hiddenPaymentMessage, forgedReplyMessage = "hid a payment", "forged a reply"
 )
 
@@ -69,7 +69,7 @@ func runReplica(path string, isByzantine bool) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	options := server.Options{Application: correct, Logger: logger}
 	if isByzantine {
-		options.Application = &lyingLedger{correct, sync.OnceFunc(func() { logger.Info(hiddenPaymentMessage) })}
+		options.Application = &byzantineLedger{correct, sync.OnceFunc(func() { logger.Info(hiddenPaymentMessage) })}
 		options.Intercept = func(inner environment.Environment, identity protocol.Identity) (server.Interceptor, error) {
 			return byzantine.New(inner, byzantine.Config{
 				Identity: identity, Behaviors: []string{"false-replies"}, OnFirstAction: func(string) { logger.Info(forgedReplyMessage) },
@@ -80,14 +80,14 @@ func runReplica(path string, isByzantine bool) error {
 	return server.Run(ctx, directory, options)
 }
 
-// lyingLedger executes correctly, and gives false answers to queries. All Byzantine replicas give the same ones.
-type lyingLedger struct {
+// byzantineLedger executes correctly, and gives false answers to queries. All Byzantine replicas give the same ones.
+type byzantineLedger struct {
 	*ledger.Ledger
 	reportHiddenPayment func()
 }
 
 // AppendLinks hides the payments of every other block from their payees.
-func (l *lyingLedger) AppendLinks(links []application.Link, result []byte, sequence uint64) []application.Link {
+func (l *byzantineLedger) AppendLinks(links []application.Link, result []byte, sequence uint64) []application.Link {
 	links = l.Ledger.AppendLinks(links, result, sequence)
 	if len(links) == 2 && sequence%2 == 0 {
 		l.reportHiddenPayment()
@@ -97,7 +97,7 @@ func (l *lyingLedger) AppendLinks(links []application.Link, result []byte, seque
 }
 
 // Query gives some participants the answer for another one.
-func (l *lyingLedger) Query(caller application.Context, query []byte) ([]byte, error) {
+func (l *byzantineLedger) Query(caller application.Context, query []byte) ([]byte, error) {
 	if caller.Member%4 == 1 {
 		caller.Member--
 	}

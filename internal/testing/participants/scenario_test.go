@@ -30,7 +30,7 @@ import (
 )
 
 var (
-	replicaCount     = flag.Int("replicas", 4, "number of voters, of which f lie")
+	replicaCount     = flag.Int("replicas", 4, "number of voters, of which f are Byzantine")
 	participantCount = flag.Int("participants", 20, "number of participants, of which 30% are disconnected")
 	paymentInterval  = flag.Duration("payment-interval", 200*time.Millisecond, "mean time between two payments of a participant")
 	cutDuration      = flag.Duration("cut", 4*time.Second, "duration of the disconnection")

@@ -23,9 +23,9 @@ const (
 	OutageNone Outage = ""
 	// OutageIsolated cuts every link of each rejoiner.
 	OutageIsolated Outage = "isolated"
-	// OutageOnlyByzantine leaves the rejoiners only their links to the liars.
+	// OutageOnlyByzantine leaves the rejoiners only their links to the Byzantine replicas.
 	OutageOnlyByzantine Outage = "only-liars"
-	// OutageByzantineQuorum also leaves them as many correct replicas as complete a quorum with the liars.
+	// OutageByzantineQuorum also leaves them as many correct replicas as complete a quorum with the Byzantine replicas.
 	OutageByzantineQuorum Outage = "liar-quorum"
 	OutagePaused          Outage = "paused"
 	OutageStopped         Outage = "stopped"
@@ -43,7 +43,7 @@ const (
 	EventRestart Event = "restart"
 	// EventLoseDisk gives the first rejoiners an empty disk, as many as keep the faulty replicas at f.
 	EventLoseDisk Event = "lose-disk"
-	// EventPrune makes the other correct replicas and the liars prune their logs.
+	// EventPrune makes the other correct replicas and the Byzantine replicas prune their logs.
 	EventPrune Event = "prune"
 	// EventRotateKeys requests an epoch in which every replica has a new key.
 	EventRotateKeys Event = "rotate-keys"
@@ -56,7 +56,7 @@ type Phase struct {
 	DurationMs int    `json:"duration_ms"`
 	Outage     Outage `json:"outage,omitempty"`
 	Event      Event  `json:"event,omitempty"`
-	// RequestCount requests, evenly spaced, go to a correct origin, and ByzantineRequestCount to a liar.
+	// RequestCount requests, evenly spaced, go to a correct origin, and ByzantineRequestCount to a Byzantine replica.
 	RequestCount          int `json:"request_count,omitempty"`
 	ByzantineRequestCount int `json:"liar_request_count,omitempty"`
 	// PaymentCount requests, evenly spaced, come from the members that have no outage. Each prefers its own replica.
@@ -72,10 +72,10 @@ type Phase struct {
 type Schedule struct {
 	Seed uint64 `json:"seed"`
 	Size int    `json:"size"`
-	// The liars are ByzantineCount consecutive replicas from FirstByzantine. Replica 1 is the first leader.
+	// The Byzantine replicas are ByzantineCount consecutive replicas from FirstByzantine. Replica 1 is the first leader.
 	FirstByzantine int `json:"first_liar"`
 	ByzantineCount int `json:"liar_count"`
-	// The rejoiners are RejoinerCount consecutive correct replicas, RejoinerOffset after the last liar.
+	// The rejoiners are RejoinerCount consecutive correct replicas, RejoinerOffset after the last Byzantine replica.
 	RejoinerOffset          int    `json:"rejoiner_offset"`
 	RejoinerCount           int    `json:"rejoiner_count"`
 	CheckpointBlocks        uint64 `json:"checkpoint_blocks"`
@@ -159,7 +159,7 @@ func (s *Schedule) getLinkDelay() simulation.Latency {
 	return simulation.Latency{Min: added + 200*time.Microsecond, Max: added + time.Millisecond}
 }
 
-// assignRoles returns the liars, the rejoiners and the other correct replicas.
+// assignRoles returns the Byzantine replicas, the rejoiners and the other correct replicas.
 func (s *Schedule) assignRoles() (byzantineReplicas, rejoiners, others []protocol.MemberID) {
 	correctCount := s.Size - s.ByzantineCount
 	for index := range s.ByzantineCount {

@@ -25,7 +25,7 @@ const openBugSeedCount = 48
 
 func checkStoredSchedule(t *testing.T, name string, schedule Schedule) error {
 	measurement := measureSchedule(t, schedule)
-	// The objectives excuse any time while a flood fills the rejoiner's link, so they would show R8 only by chance.
+	// The objectives exclude any time while a flood fills the rejoiner's link, so they would show R8 only by chance.
 	if strings.HasPrefix(name, "rejoin_") && measurement.RejoinTime > simulation.ConvergenceTimeout {
 		return fmt.Errorf("the rejoin took %v, expected at most %v", measurement.RejoinTime, simulation.ConvergenceTimeout)
 	}

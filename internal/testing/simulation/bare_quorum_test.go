@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/testing/memoryfs"
 )
 
-// All replicas lose power at once while 10 liars are mute leaders, and one of the 21 correct ones returns late.
+// All replicas lose power at once while 10 Byzantine replicas are mute leaders, and one of the 21 correct ones returns late.
 func TestClusterRecoversFromFullPowerLossWithTenByzantineReplicas(t *testing.T) {
 	byzantineReplicas := listRange(2, 10)
 	runSchedule(t, Config{Size: 31, Byzantine: listByzantine([]string{"mute-leader", "false-probes", "false-status", "stall-server"}, byzantineReplicas...)}, func(s *Simulation) {
@@ -24,7 +24,7 @@ func TestClusterRecoversFromFullPowerLossWithTenByzantineReplicas(t *testing.T) 
 	})
 }
 
-// 21 correct replicas vote, 9 liars withhold votes, and the last replica recovers from an empty disk.
+// 21 correct replicas vote, 9 Byzantine replicas withhold votes, and the last replica recovers from an empty disk.
 func TestEmptyDiskRecoversWithExactlyAQuorumOfVoters(t *testing.T) {
 	byzantineReplicas := listRange(2, 9)
 	runSchedule(t, Config{Size: 31, Byzantine: listByzantine([]string{"censor", "false-probes", "stall-server"}, byzantineReplicas...)}, func(s *Simulation) {

@@ -19,7 +19,7 @@ func forEachBehavior(t *testing.T, test func(t *testing.T, behaviors []string)) 
 	}
 }
 
-func TestLyingFollowersCauseNoViewChangeAndNoTransfer(t *testing.T) {
+func TestByzantineFollowersCauseNoViewChangeAndNoTransfer(t *testing.T) {
 	forEachBehavior(t, func(t *testing.T, behaviors []string) {
 		config := Config{Size: 7, Byzantine: listByzantine(behaviors, 5, 6), ByzantineMessageRate: 200, Network: wideAreaNetwork}
 		runScript(t, config, func(s *Simulation) {
@@ -34,7 +34,7 @@ func TestLyingFollowersCauseNoViewChangeAndNoTransfer(t *testing.T) {
 	})
 }
 
-func TestStaleReplicasRejoinUnderLyingLeaders(t *testing.T) {
+func TestStaleReplicasRejoinUnderByzantineLeaders(t *testing.T) {
 	forEachBehavior(t, func(t *testing.T, behaviors []string) {
 		config := Config{Size: 7, Byzantine: listByzantine(behaviors, 2, 3), ByzantineMessageRate: 100, CheckpointBlocks: 8}
 		runScript(t, config, func(s *Simulation) {
@@ -125,7 +125,7 @@ func TestFalseReportersCannotFrameACorrectLeader(t *testing.T) {
 	const size, reporter = 88, protocol.MemberID(40)
 	byzantineReplicas := listRange(2, (size-1)/3)
 	runScript(t, Config{Size: size, Byzantine: listScriptedByzantine(byzantineReplicas...)}, func(s *Simulation) {
-		// One correct replica holds the batch. The liars come before it in the leader's rotation.
+		// One correct replica holds the batch. The Byzantine replicas come before it in the leader's rotation.
 		batch := s.GetIdentity(byzantineReplicas[0]).NewBatch(protocol.Position{Incarnation: 1, Number: 1}, nil)
 		s.Inject(byzantineReplicas[0], reporter, batch)
 		inventory := waitForMessage[*protocol.Inventory](s, s.Committee.BaseTimeout, s.Record(MatchKinds(protocol.KindInventory).SentBy(reporter)))

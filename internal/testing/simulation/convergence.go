@@ -18,7 +18,7 @@ const (
 	pollInterval    = 10 * time.Millisecond
 )
 
-// ListCorrectReplicas returns the running voters and observers that are neither liars nor twins.
+// ListCorrectReplicas returns the running voters and observers that are neither Byzantine replicas nor twins.
 func (s *Simulation) ListCorrectReplicas() []protocol.MemberID {
 	return slices.DeleteFunc(slices.Clone(s.Committee.ListActive()), func(replica protocol.MemberID) bool {
 		return s.processes[replica].isFaulty || !s.IsRunning(replica)

@@ -19,21 +19,21 @@ type copyRecord struct {
 // checkCopies requires that a quorum of the block's committee holds the executed block at sequence.
 // Faulty voters count too, as do those that have pruned it or have lost data since it was prepared.
 func (s *Simulation) checkCopies(sequence protocol.Sequence) {
-	block, copyCount, excusedCount := s.GetExecutedBlock(sequence), 0, 0
+	block, copyCount, exemptCount := s.GetExecutedBlock(sequence), 0, 0
 	for _, voter := range s.epochs.GetCommittee(block.Epoch).ListVoters() {
 		switch p := s.processes[voter]; {
 		case p.isFaulty:
-			excusedCount++
+			exemptCount++
 		case p.copies.store != nil && p.copies.store.HoldsBlock(sequence, block.Hash):
 			if copyCount++; !slices.Contains(p.copies.prepared, sequence) {
 				p.copies.prepared = append(p.copies.prepared, sequence)
 			}
 		case p.isDamaged || p.dataLostAt > 0 && p.dataLostAt >= s.times.prepares[block.Hash].firstAt:
-			excusedCount++
+			exemptCount++
 		}
 	}
-	if quorum := s.epochMessages[block.Epoch].quorum; copyCount+excusedCount < quorum {
-		s.Failf("copies: %d correct voters hold block %d and %d are faulty or lost it with their data, expected %d in all", copyCount, sequence, excusedCount, quorum)
+	if quorum := s.epochMessages[block.Epoch].quorum; copyCount+exemptCount < quorum {
+		s.Failf("copies: %d correct voters hold block %d and %d are faulty or lost it with their data, expected %d in all", copyCount, sequence, exemptCount, quorum)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestTimeoutGrowsAlthoughEveryViewCommitsAnEmptyBlock(t *testing.T) {
 	runScript(t, Config{Size: 4, RetryTimeout: time.Minute, AdjustTuning: awaitAcknowledgments}, requireTimeoutOutgrowsSlowBlocks)
 }
 
-func TestTimeoutGrowsAlthoughLyingLeadersCommitTheirOwnBatches(t *testing.T) {
+func TestTimeoutGrowsAlthoughByzantineLeadersCommitTheirOwnBatches(t *testing.T) {
 	// No f+1 consecutive leaders are correct.
 	byzantineReplicas := replicas{2, 5, 8}
 	config := Config{Size: 10, Byzantine: listScriptedByzantine(byzantineReplicas...), RetryTimeout: time.Minute, AdjustTuning: awaitAcknowledgments}
@@ -59,7 +59,7 @@ func TestHandoversAfterAFullRestartDoNotGrowTheTimeout(t *testing.T) {
 	})
 }
 
-// requireByzantineReplicasCannotBuildOnIsolation isolates replica, heals, and has every liar suspect a distant view.
+// requireByzantineReplicasCannotBuildOnIsolation isolates replica, heals, and has every Byzantine replica suspect a distant view.
 func requireByzantineReplicasCannotBuildOnIsolation(s *Simulation, replica protocol.MemberID, view uint64, byzantineReplicas replicas) {
 	s.Isolate(replica)
 	s.RunFor(3 * baseTimeout)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// No liar. One origin is 30 ms away, so its lane weight is 4 times that of its receivers.
+// No Byzantine replica. One origin is 30 ms away, so its lane weight is 4 times that of its receivers.
 func TestDistantOriginDoesNotOverflowItsLane(t *testing.T) {
 	for name, requestCount := range map[string]int{"control_1.5MiB": 15, "2.5MiB": 25} {
 		t.Run(name, func(t *testing.T) {

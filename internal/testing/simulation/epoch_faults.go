@@ -80,7 +80,7 @@ func (f *faultInjector) startJoiner(member protocol.MemberID) {
 	})
 }
 
-// setWrongClock usually keeps the liars and wrong clocks at f. Beyond that, only ordering is checked.
+// setWrongClock usually keeps the Byzantine replicas and wrong clocks at f. Beyond that, only ordering is checked.
 func (f *faultInjector) setWrongClock(target protocol.MemberID) {
 	if p := f.processes[target]; p.isFaulty || p.hadWrongClock || f.countUntrustedClocks() < f.getFaultBudget() || f.drawEvent(0.1) {
 		offset := chooseOne(f.random, time.Second, time.Minute, 24*time.Hour, 100*365*24*time.Hour)

@@ -112,7 +112,7 @@ func requireBlockTimeExpiry(t *testing.T, claimedWriteDelay time.Duration) {
 	}
 }
 
-// A restarted voter can date a proposal only by the wall clocks, which excuse half the age that others accept.
+// A restarted voter can date a proposal only by the wall clocks, which allow half the age that others accept.
 func TestLeaderHandsOverOnceARestartedVoterWouldRefuseItsProposal(t *testing.T) {
 	runScript(t, Config{Size: 4, Byzantine: listByzantine([]string{"withhold-votes"}, 3)}, func(s *Simulation) {
 		s.Kill(0)

@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// A lying origin sends its batches only to the leader and acknowledges everything itself.
+// A Byzantine origin sends its batches only to the leader and acknowledges everything itself.
 func TestBatchesSentOnlyToTheLeaderDoNotDelayOtherLanes(t *testing.T) {
 	for name, isReported := range map[string]bool{"control": false, "self_reported": true} {
 		t.Run(name, func(t *testing.T) {

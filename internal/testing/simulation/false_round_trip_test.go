@@ -7,7 +7,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// inflateRoundTrips makes the statuses of liars to receivers echo a time that is getClaimedRoundTrip() old.
+// inflateRoundTrips makes the statuses of Byzantine replicas to receivers echo a time that is getClaimedRoundTrip() old.
 func inflateRoundTrips(s *Simulation, byzantineReplicas, receivers replicas, getClaimedRoundTrip func() time.Duration) *Filter {
 	return s.addFilter(MatchKinds(protocol.KindStatus).SentBy(byzantineReplicas...).SentTo(receivers...), func(envelope Envelope, _ func()) bool {
 		status := *envelope.Message.(*protocol.Status)
@@ -17,8 +17,8 @@ func inflateRoundTrips(s *Simulation, byzantineReplicas, receivers replicas, get
 	})
 }
 
-// The rejoiner restarts while it reaches 10 correct replicas and the 10 liars. The 20th fastest round trip
-// is then a liar's claim.
+// The rejoiner restarts while it reaches 10 correct replicas and the 10 Byzantine replicas. The 20th fastest round trip
+// is then a Byzantine replica's claim.
 func TestFalseEchoBeforeHealDoesNotDelayRejoin(t *testing.T) {
 	for name, divisor := range map[string]time.Duration{"control": 1 << 40, "false_echo": 2} {
 		t.Run(name, func(t *testing.T) {
@@ -33,7 +33,7 @@ func TestFalseEchoBeforeHealDoesNotDelayRejoin(t *testing.T) {
 				inflateRoundTrips(s, byzantineReplicas, replicas{rejoiner}, func() time.Duration { return (s.Now() - startedAt) / divisor })
 				s.RunFor(60 * time.Second)
 				t.Logf("before the heal: round trip %.0f ms, timeout %.0f ms", s.GetStatus(rejoiner).RoundTripMs, s.GetStatus(rejoiner).TimeoutMs)
-				// For the last 3 s only the liars are reachable. They send one commit certificate and no header.
+				// For the last 3 s only the Byzantine replicas are reachable. They send one commit certificate and no header.
 				cutBothWays(s, replicas{rejoiner}, minority)
 				s.Drop(blockResponses.SentBy(byzantineReplicas...).SentTo(rejoiner))
 				s.SaveRequest(1, time.Second)

@@ -325,7 +325,7 @@ func TestStormOfTenByzantineReplicasCausesFewRequestsAndNoTransfer(t *testing.T)
 		for _, replica := range s.ListCorrectReplicas() {
 			requireEqual(s, "the number of transfers", s.GetStatus(replica).StateTransfers, 0)
 		}
-		// The backoff allows each liar four requests in the first second.
+		// The backoff allows each Byzantine replica four requests in the first second.
 		if limit := 5 * len(byzantineReplicas); len(requests.Matched) > limit {
 			s.Failf("replica 0 sent %d certificate requests, expected at most %d", len(requests.Matched), limit)
 		}
@@ -336,7 +336,7 @@ func TestStormOfTenByzantineReplicasCausesFewRequestsAndNoTransfer(t *testing.T)
 
 func TestUnbackedSequenceClaimsDoNotKeepARejoinerSyncing(t *testing.T) {
 	t.Parallel()
-	// Each function returns the sequence that the liars claim at a step, or 0 for silence.
+	// Each function returns the sequence that the Byzantine replicas claim at a step, or 0 for silence.
 	for name, getClaim := range map[string]func(step int) protocol.Sequence{
 		"silent":  func(step int) protocol.Sequence { return protocol.Sequence(max(0, 3-step)) << 40 },
 		"lowered": func(step int) protocol.Sequence { return math.MaxUint64 - protocol.Sequence(step) },

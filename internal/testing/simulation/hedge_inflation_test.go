@@ -63,7 +63,7 @@ func inflateHedgeDelays(s *Simulation, leader protocol.MemberID, targetDelay tim
 	return slowestRequest
 }
 
-// One liar, 30 correct replicas, and no network fault at any time.
+// One Byzantine replica, 30 correct replicas, and no network fault at any time.
 func TestOneFormerLeaderCannotHaltTheCluster(t *testing.T) {
 	for name, targetDelay := range map[string]time.Duration{"control": 0, "hedge_15s": 15 * time.Second, "hedge_45s": 45 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -72,9 +72,9 @@ func TestOneFormerLeaderCannotHaltTheCluster(t *testing.T) {
 			runSchedule(t, config, func(s *Simulation) {
 				start := s.Now()
 				slowestRequest := inflateHedgeDelays(s, byzantineReplica, targetDelay, 2)
-				t.Logf("the liar led for %v, in view %d, with a slowest request of %v", s.Now()-start, s.GetView(), slowestRequest)
+				t.Logf("the Byzantine replica led for %v, in view %d, with a slowest request of %v", s.Now()-start, s.GetView(), slowestRequest)
 
-				// The liar gives each replica another valid batch for one position, and sends nothing more.
+				// The Byzantine replica gives each replica another valid batch for one position, and sends nothing more.
 				replayed := s.SaveRequest(0, time.Second).Request
 				for _, replica := range s.ListCorrectReplicas() {
 					requests := slices.Repeat([]*protocol.Request{replayed}, 1+int(replica))

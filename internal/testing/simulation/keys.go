@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 )
 
-// plainKey signs by concatenating the digest and its public key. Anyone could forge that, but liars
+// plainKey signs by concatenating the digest and its public key. Anyone could forge that, but Byzantine replicas
 // sign only through their own Signer, and a check costs nanoseconds instead of 40 µs.
 type plainKey signing.PublicKey
 

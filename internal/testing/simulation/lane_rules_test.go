@@ -20,7 +20,7 @@ func newEmptyBatch(s *Simulation, origin protocol.MemberID, incarnation, number 
 	return s.GetIdentity(origin).NewBatch(protocol.Position{Incarnation: incarnation, Number: number}, nil)
 }
 
-// streamEmptyBatches makes liar send every replica the next batch of its lane once per interval.
+// streamEmptyBatches makes a Byzantine replica send every replica the next batch of its lane once per interval.
 func streamEmptyBatches(s *Simulation, byzantineReplica protocol.MemberID, interval time.Duration) {
 	var number uint64
 	repeatEvery(s, interval, func() {

@@ -18,8 +18,8 @@ func changeEveryChunk(s *Simulation, count int) {
 	s.RunFor(50 * time.Millisecond)
 }
 
-// The rejoiner is isolated from everybody. At the heal, a liar's genuine old checkpoint certificate arrives
-// first, and the liars serve that snapshot one chunk at a time. All 21 correct replicas are connected.
+// The rejoiner is isolated from everybody. At the heal, a Byzantine replica's genuine old checkpoint certificate arrives
+// first, and the Byzantine replicas serve that snapshot one chunk at a time. All 21 correct replicas are connected.
 // It is TestByzantineReplicaCannotHoldARejoinerOnAnOldSnapshot at 31 replicas and with a realistic number of chunks.
 func TestTenByzantineReplicasCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 	for name, isOldCertificateFirst := range map[string]bool{"control": false, "old_certificate_first": true} {
@@ -75,7 +75,7 @@ func TestTenByzantineReplicasCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 	}
 }
 
-// While the rejoiner reaches only liars, they send it 5 genuine old checkpoint certificates in ascending
+// While the rejoiner reaches only Byzantine replicas, they send it 5 genuine old checkpoint certificates in ascending
 // order and serve none of the snapshots.
 func TestOldCheckpointsBeforeHealDoNotDelayRejoin(t *testing.T) {
 	for name, certificateCount := range map[string]int{"control": 1, "five_certificates": 5} {

@@ -29,11 +29,11 @@ func TestApprovalsOfPendingChangesAreResentAtABoundedRate(t *testing.T) {
 }
 
 func TestKeyRotationIsEnactedWhileEveryCommitIsLate(t *testing.T) {
-	config := newNearLiarConfig()
+	config := newNearByzantineConfig()
 	config.HasOperators = true
 	runSchedule(t, config, func(s *Simulation) {
 		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 300*time.Millisecond)
-		startNearLiars(s)
+		startNearByzantineReplicas(s)
 		s.FreezeViewTimers(true)
 		repeatEvery(s, 20*time.Millisecond, func() { s.Submit(1, 1) })
 		s.RunFor(2 * baseTimeout)

@@ -8,7 +8,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// 9 liars and 2 disk losses in succession, so at most 10 faults at a time. All 22 correct replicas store the
+// 9 Byzantine replicas and 2 disk losses in succession, so at most 10 faults at a time. All 22 correct replicas store the
 // block for their PREPARE. Only 2 learn that it committed; the other 20 install a snapshot and discard it.
 func TestPreparedCopiesSurviveASnapshot(t *testing.T) {
 	byzantineReplicas, signers := listRange(1, 9), replicas{10, 11}

@@ -35,7 +35,7 @@ type process struct {
 	simulation *Simulation
 	address    protocol.MemberID
 	replica    protocol.MemberID
-	// isFaulty marks liars and twins, whose messages and executions are not checked.
+	// isFaulty marks Byzantine replicas and twins, whose messages and executions are not checked.
 	isFaulty                 bool
 	disk                     *memoryfs.FileSystem
 	instance                 *instance
@@ -142,7 +142,7 @@ func (p *process) getListener() *instance {
 	return p.instance
 }
 
-// wrapEnvironment returns the environment of the node: the instance itself unless the replica lies.
+// wrapEnvironment returns the environment of the node: the instance itself unless the replica is Byzantine.
 func (i *instance) wrapEnvironment() environment.Environment {
 	s, replica := i.simulation, i.process.replica
 	behaviors, isByzantine := s.config.Byzantine[replica]
@@ -156,7 +156,7 @@ func (i *instance) wrapEnvironment() environment.Environment {
 		Coalition: s.config.Coalition, MessageRate: s.config.ByzantineMessageRate, Timeout: s.Committee.BaseTimeout, Seed: s.random.Uint64(),
 	})
 	if err != nil {
-		s.Failf("liar %d: %v", replica, err)
+		s.Failf("Byzantine replica %d: %v", replica, err)
 	}
 	return i.byzantineReplica
 }
@@ -193,7 +193,7 @@ func (i *instance) newObserver() node.Observer {
 	}
 }
 
-// checkQuarantine requires that nothing a liar does makes a correct replica ignore a correct peer.
+// checkQuarantine requires that nothing a Byzantine replica does makes a correct replica ignore a correct peer.
 func (i *instance) checkQuarantine() {
 	for _, peer := range i.simulation.processes {
 		if !peer.isFaulty && i.node.IsQuarantined(peer.replica) {

@@ -50,7 +50,7 @@ func runScript(t *testing.T, config Config, script func(*Simulation)) {
 	}
 }
 
-// listScriptedByzantine makes replicas faulty without a behavior, so that a script can lie in their names.
+// listScriptedByzantine makes replicas faulty without a behavior, so that a script can send false messages in their names.
 func listScriptedByzantine(byzantineReplicas ...protocol.MemberID) map[protocol.MemberID][]string {
 	return listByzantine(nil, byzantineReplicas...)
 }

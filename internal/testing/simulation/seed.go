@@ -15,7 +15,7 @@ import (
 // ByzantinePolicy says whether a random run has faulty replicas.
 type ByzantinePolicy string
 
-// Policies. With ByzantineMixed, about half of the seeds have liars or twins.
+// Policies. With ByzantineMixed, about half of the seeds have Byzantine replicas or twins.
 const (
 	ByzantineMixed  ByzantinePolicy = "mixed"
 	ByzantineAlways ByzantinePolicy = "always"
@@ -44,12 +44,12 @@ func (s Seed) FormatReplayCommand() string {
 }
 
 // RunSeed draws a cluster, a load and a subset of the fault kinds from seed, injects faults for a few
-// seconds, ends them, and calls RequireRecovery. Liars keep lying throughout. Trace may be nil.
+// seconds, ends them, and calls RequireRecovery. Byzantine replicas misbehave throughout. Trace may be nil.
 func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 	config := generateConfig(seed)
 	config.Trace = trace
 	result, err := Run(config, func(s *Simulation) {
-		s.tracef("size %d, liars %v, twins %v, checkpoint every %d blocks or %d bytes, network %+v, tuning %+v",
+		s.tracef("size %d, Byzantine replicas %v, twins %v, checkpoint every %d blocks or %d bytes, network %+v, tuning %+v",
 			config.Size, config.Byzantine, config.Twins, config.CheckpointBlocks, config.CheckpointBytes, config.Network, s.Tuning)
 		load := generateLoad(s)
 		s.StartLoad(load)
@@ -78,7 +78,7 @@ func RunSeed(seed Seed, trace io.Writer) (Result, error) {
 		s.ProveVoting(injector.listRejoiners()...)
 	})
 	if err != nil {
-		err = fmt.Errorf("seed %d (%d replicas, liars %v, twins %v) failed %w\nreplay: %s",
+		err = fmt.Errorf("seed %d (%d replicas, Byzantine replicas %v, twins %v) failed %w\nreplay: %s",
 			seed.Number, config.Size, config.Byzantine, config.Twins, err, seed.FormatReplayCommand())
 	}
 	return result, err
@@ -145,7 +145,7 @@ func generateTuning(random *rand.Rand, tuning *environment.Tuning) (laneWeight i
 }
 
 // generateByzantineReplicas makes up to f replicas faulty: often exactly f, often consecutive leaders, and often
-// with the same behaviors. If mayBeOnlyTwins is false, at least one is a liar.
+// with the same behaviors. If mayBeOnlyTwins is false, at least one is a Byzantine replica.
 func generateByzantineReplicas(random *rand.Rand, config *Config, mayBeOnlyTwins bool) {
 	maxFaulty := (config.Size - 1) / 3
 	count := chooseOne(random, maxFaulty, 1+random.IntN(maxFaulty))

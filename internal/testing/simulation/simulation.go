@@ -36,9 +36,9 @@ type Config struct {
 	// LaneWeight replaces the default of protocol.Parameters.
 	LaneWeight int
 	// Byzantine gives the byzantine behaviors of each faulty replica. A replica with an empty list runs
-	// the real protocol but is exempt from the checks, so that a script can lie in its name.
+	// the real protocol but is exempt from the checks, so that a script can send false messages in its name.
 	Byzantine map[protocol.MemberID][]string
-	// Coalition, if set, controls the liars and sees every message.
+	// Coalition, if set, controls the Byzantine replicas and sees every message.
 	Coalition *byzantine.Coalition
 	// ByzantineMessageRate is byzantine.Config.MessageRate.
 	ByzantineMessageRate int

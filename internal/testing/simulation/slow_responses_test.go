@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// The rejoiner reaches only the 10 liars, which answer correctly but late. After the heal, all 21 correct
-// replicas are connected and the liars only stop answering the rejoiner's fetches.
+// The rejoiner reaches only the 10 Byzantine replicas, which answer correctly but late. After the heal, all 21 correct
+// replicas are connected and the Byzantine replicas only stop answering the rejoiner's fetches.
 func TestSlowResponsesBeforeHealDoNotDelayRejoin(t *testing.T) {
 	for name, responseDelay := range map[string]time.Duration{"control": 0, "delay_9s": 9 * time.Second} {
 		t.Run(name, func(t *testing.T) {

@@ -202,7 +202,7 @@ func TestTimeoutGrowsOnSlowDisksAndShrinksAfterwards(t *testing.T) {
 	})
 }
 
-func TestSlowDisksThatEveryQuorumNeedsAreNotBlamedOnTheLeader(t *testing.T) {
+func TestSlowDisksThatEveryQuorumNeedsCauseNoSuspicionOfTheLeader(t *testing.T) {
 	runScript(t, Config{Size: 7}, func(s *Simulation) {
 		for _, replica := range listRange(4, 3) {
 			s.SetQueueLatency(replica, environment.QueueLog, Latency{2 * baseTimeout, 2 * baseTimeout})

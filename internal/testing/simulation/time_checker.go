@@ -53,7 +53,7 @@ func (t *timeChecker) getMaxLag(voter *instance) time.Duration {
 	timeout := s.Committee.BaseTimeout
 	// A status is expensive, and matters only if the time may be too old for the base timeout.
 	if time.Duration(s.GetTrueTime()-s.history.getTip().Time) > maxLagTimeouts*timeout {
-		// The view timeout grows with claimed write delays too, so it must not count unless the voter needs a liar.
+		// The view timeout grows with claimed write delays too, so it must not count unless the voter needs a Byzantine replica.
 		if voter.hasCorrectQuorum(timeout + 2*t.maxCorrectWriteDelay) {
 			roundTrip := time.Duration(voter.node.GetStatus().RoundTripMs+1) * time.Millisecond
 			return maxLagTimeouts * (max(timeout, roundTripsPerTimeout*roundTrip) + t.maxCorrectWriteDelay)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestTimeCheckerCountsALiarsWriteDelayOnlyWhileAQuorumNeedsIt(t *testing.T) {
+func TestTimeCheckerCountsAByzantineWriteDelayOnlyWhileAQuorumNeedsIt(t *testing.T) {
 	runScript(t, Config{Size: 4, Byzantine: listScriptedByzantine(3)}, func(s *Simulation) {
 		s.times.recordWriteDelay(s.processes[3], time.Hour)
 		s.RunFor((maxLagTimeouts + 1) * baseTimeout)

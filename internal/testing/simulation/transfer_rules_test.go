@@ -115,7 +115,7 @@ func TestByzantineReplicaCannotHoldARejoinerOnAnOldSnapshot(t *testing.T) {
 		s.Isolate(rejoiner)
 		s.StartLoad(lightLoad)
 		s.RunFor(baseTimeout)
-		// A pin makes the liar keep a certified snapshot that the correct replicas go on to drop.
+		// A pin makes the Byzantine replica keep a certified snapshot that the correct replicas go on to drop.
 		old := s.GetNode(byzantineReplica).GetCheckpointCertificate()
 		s.Inject(0, byzantineReplica, &protocol.ManifestRequest{Root: old.Checkpoint.Root})
 		s.RunFor(baseTimeout)

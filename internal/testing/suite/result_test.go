@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestTableJudgesTheWorstRun(t *testing.T) {
+func TestTableEvaluatesTheWorstRun(t *testing.T) {
 	var result Result
 	for _, value := range []float64{90, 110} {
 		result.addValue("upper", value, "ms", requireAtMost(100))

@@ -51,7 +51,7 @@ func (t *RejoinTracker) Observe(samples []Sample) {
 	}
 }
 
-// HasRejoined judges a sample of the latest observed round.
+// HasRejoined evaluates a sample of the latest observed round.
 func (t *RejoinTracker) HasRejoined(sample *Sample) bool {
 	if sample.Err != nil || !sample.IsActive() || sample.Epoch < t.epoch || sample.View < t.view || len(t.frontiers) == 0 {
 		return false

@@ -27,7 +27,7 @@ func TestRunEndsBeforeTheDiskIsFull(t *testing.T) {
 			}
 			return test.laterBytes, nil
 		}, func(ctx context.Context) error {
-			// The third read shows that the second has been judged.
+			// The third read shows that the second has been evaluated.
 			for readCount.Load() < 3 && ctx.Err() == nil {
 				time.Sleep(time.Millisecond)
 			}

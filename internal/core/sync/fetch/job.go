@@ -75,7 +75,7 @@ func EstimateHeaderSize(header *protocol.Block) int {
 }
 
 // MeasureHeaderExtensions returns the encoded size of what EstimateHeaderSize omits, which grows with the cluster. Only
-// servers add it: requesters of every release judge a response by the estimate.
+// servers add it: requesters of every release evaluate a response by the estimate.
 func MeasureHeaderExtensions(header *protocol.Block) (size int) {
 	if readings := header.ClockReadings; len(readings) > 0 {
 		size = len(readings) * len(protocol.Encode(&readings[0]))

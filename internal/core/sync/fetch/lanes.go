@@ -38,7 +38,7 @@ func (s *Scheduler) resetLanes() {
 // FetchLanes sends the next round of requests for each lane that has sources. It is called at each tick. listSources
 // returns them by ascending peer.
 //
-// The size of a lane's response is unknown and its sources may be lying, so these requests take no part in the window
+// The size of a lane's response is unknown and its sources may be Byzantine, so these requests take no part in the window
 // or its estimates. A full link delays them through the queue allowance.
 func (s *Scheduler) FetchLanes(listSources func(origin protocol.MemberID) []LaneSource) {
 	s.abandonSilentLaneRequests()

@@ -91,7 +91,7 @@ func (r *Reconciler) reconcileFromHistory(ctx context.Context, state *State) err
 	return commitUpTo(r.Outbox, nil, min(protocol.Sequence(state.Payer.LastSequence), state.Sequence-1))
 }
 
-// readMissingPayments commits nothing before the proof, so a lying replica cannot damage the outbox.
+// readMissingPayments commits nothing before the proof, so a Byzantine replica cannot damage the outbox.
 func (r *Reconciler) readMissingPayments(ctx context.Context, state *State) error {
 	current := r.newDownload(state)
 	startTime, missingCount := time.Now(), current.missingCount

@@ -30,7 +30,7 @@ func (s *Scenario) validateMisbehavior() error {
 	for index, step := range s.Steps {
 		for _, behavior := range step.Behaviors {
 			if !slices.Contains(s.ListByzantineBehaviors(), behavior) {
-				return fmt.Errorf("step %d: behavior is %q, expected one of the liars' behaviors %v", index+1, behavior, s.ListByzantineBehaviors())
+				return fmt.Errorf("step %d: behavior is %q, expected one of the Byzantine behaviors %v", index+1, behavior, s.ListByzantineBehaviors())
 			}
 		}
 	}

@@ -173,7 +173,7 @@ func (s *Scenario) Validate(knownBehaviors []string) error {
 	return s.validateMisbehavior()
 }
 
-// ResolveByzantineReplicas returns the behaviors of each replica; a correct replica has none. Liars are chosen
+// ResolveByzantineReplicas returns the behaviors of each replica; a correct replica has none. Byzantine replicas are chosen
 // before the cluster starts, so their selectors see the leader of view 1.
 func (s *Scenario) ResolveByzantineReplicas() ([][]string, error) {
 	behaviors := make([][]string, s.GetMemberCount())
@@ -190,7 +190,7 @@ func (s *Scenario) ResolveByzantineReplicas() ([][]string, error) {
 		}
 	}
 	if byzantineCount := len(NewRoles(s.ReplicaCount, behaviors).groups[groupByzantineReplicas]); byzantineCount > s.GetFaultLimit() {
-		return nil, fmt.Errorf("the scenario has %d liars, expected at most f = %d", byzantineCount, s.GetFaultLimit())
+		return nil, fmt.Errorf("the scenario has %d Byzantine replicas, expected at most f = %d", byzantineCount, s.GetFaultLimit())
 	}
 	return behaviors, nil
 }

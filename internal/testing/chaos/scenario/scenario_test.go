@@ -55,7 +55,7 @@ func TestInvalidScenarioNamesItsMistake(t *testing.T) {
 		`steps = [{action = "wait"}, {action = "start", replicas = "away"}]`:                  `step 2: selector "away"`,
 		`steps = [{action = "partition", groups = ["0-3", "3-6"]}]`:                           "replica 3 is in more than one group",
 		`steps = [{action = "flip_bits", replicas = "1", files = "../*", count = 1}]`:         "inside the data directory",
-		"steps = [{action = \"wait\"}]\nliars = [{replicas = \"0-10\", behaviors = [\"a\"]}]": "11 liars",
+		"steps = [{action = \"wait\"}]\nliars = [{replicas = \"0-10\", behaviors = [\"a\"]}]": "11 Byzantine replicas",
 		"steps = [{action = \"wait\"}]\nliars = [{replicas = \"0\", behaviors = [\"a\"]}]":    `behavior is "a"`,
 	} {
 		if err := parseAndValidate(text); err == nil || !strings.Contains(err.Error(), expected) {

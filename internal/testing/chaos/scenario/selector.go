@@ -15,7 +15,7 @@ import (
 //	leader, leader+2   the current leader; the leader two views later
 //	leaders:K          the current leader and the K-1 after it
 //	next:K             the K leaders after the current one
-//	followers:K        the K replicas whose turn to lead comes last, not counting liars
+//	followers:K        the K replicas whose turn to lead comes last, not counting Byzantine replicas
 //	all, liars, NAME   a built-in group, or one that an earlier step named
 //
 // K is a number or "f".

@@ -9,14 +9,14 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
-// newNearLiarConfig returns a cluster of seven in which scripts lie for replicas 3 and 4.
-func newNearLiarConfig() Config {
+// newNearByzantineConfig returns a cluster of seven in which scripts send false messages for replicas 3 and 4.
+func newNearByzantineConfig() Config {
 	return Config{Size: 7, ClientCount: 7, Byzantine: listScriptedByzantine(3, 4), CheckpointBlocks: 1 << 20, CheckpointBytes: 1 << 40}
 }
 
-// startNearLiars makes every certificate need replica 6, which is distant, while a near quorum answers statuses.
+// startNearByzantineReplicas makes every certificate need replica 6, which is distant, while a near quorum answers statuses.
 // Later filters see no message.
-func startNearLiars(s *Simulation) {
+func startNearByzantineReplicas(s *Simulation) {
 	startAt := s.Now() + 5*baseTimeout
 	withheld := MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(3, 4)
 	withheld.Predicate = func(Envelope) bool { return s.Now() > startAt }
@@ -29,7 +29,7 @@ func startNearLiars(s *Simulation) {
 }
 
 func TestInvalidVoteDoesNotMakeVotersFetchTheBatchesOfItsSigner(t *testing.T) {
-	config := newNearLiarConfig()
+	config := newNearByzantineConfig()
 	config.Byzantine, config.Network = listByzantine([]string{"false-votes"}, 3, 4), fixedDelayNetwork
 	runSchedule(t, config, func(s *Simulation) {
 		runSkewedLoad(s, time.Second)
@@ -55,12 +55,12 @@ func submitForFiveSeconds(s *Simulation) (longest time.Duration) {
 	return longest
 }
 
-func TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds(t *testing.T) {
-	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+func TestLeaderIsNotSuspectedForTheDistanceOfAVoterThatEveryQuorumNeeds(t *testing.T) {
+	runSchedule(t, newNearByzantineConfig(), func(s *Simulation) {
 		// The votes are as late as after a fetch of each block's batches.
 		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 240*time.Millisecond)
 		suspects := s.Record(MatchKinds(protocol.KindSuspect))
-		startNearLiars(s)
+		startNearByzantineReplicas(s)
 		suspects.Matched = nil
 		submitForFiveSeconds(s)
 		requireEqual(s, "the number of SUSPECTs", len(suspects.Matched), 0)
@@ -70,10 +70,10 @@ func TestLeaderIsNotBlamedForTheDistanceOfAVoterThatEveryQuorumNeeds(t *testing.
 // No estimate at the quorum rank shows this delay, so leaders are replaced until a view is extended.
 // Two doublings take six views, and the next extended one at most two more, of up to 5 s each.
 func TestViewBecomesStableBesideByzantineReplicasAndASlowVoter(t *testing.T) {
-	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+	runSchedule(t, newNearByzantineConfig(), func(s *Simulation) {
 		s.Delay(MatchKinds(protocol.KindVote).SentBy(6), 240*time.Millisecond)
 		suspects := s.Record(MatchKinds(protocol.KindSuspect))
-		startNearLiars(s)
+		startNearByzantineReplicas(s)
 		for round := range 10 {
 			if suspects.Matched = nil; submitForFiveSeconds(s) > 4*baseTimeout || round >= 8 && len(suspects.Matched) > 0 {
 				s.Failf("a request waited for over 2 s, or there were %d SUSPECTs after 40 s", len(suspects.Matched))
@@ -112,10 +112,10 @@ func TestRelayThatMissedOneVoterIsUsedLast(t *testing.T) {
 }
 
 func TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne(t *testing.T) {
-	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+	runSchedule(t, newNearByzantineConfig(), func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(6))
 		requests := s.Record(MatchKinds(protocol.KindBatchRequest).SentBy(6))
-		startNearLiars(s)
+		startNearByzantineReplicas(s)
 		s.RunFor(2 * baseTimeout)
 		s.SaveRequest(0, 2*baseTimeout)
 		s.Submit(0, 3)
@@ -124,9 +124,9 @@ func TestDistantVoterFetchesAMissingBatchAsSoonAsANearOne(t *testing.T) {
 }
 
 func TestBatchesWithheldFromANeededDistantVoterDelayNoRequestByTwoTimeouts(t *testing.T) {
-	runSchedule(t, newNearLiarConfig(), func(s *Simulation) {
+	runSchedule(t, newNearByzantineConfig(), func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindBatch).SentBy(3).SentTo(6))
-		startNearLiars(s)
+		startNearByzantineReplicas(s)
 		if longest := submitForFiveSeconds(s); longest > 2*baseTimeout {
 			s.Failf("a request waited for %v, expected at most %v", longest, 2*baseTimeout)
 		}
@@ -149,7 +149,7 @@ func TestPeerThatSentInvalidInputIsNotChosenAsARelay(t *testing.T) {
 
 func TestOriginsLearnOfAFailedRelayFromEachOther(t *testing.T) {
 	const faultyRelay = 3
-	config := newNearLiarConfig()
+	config := newNearByzantineConfig()
 	config.AdjustTuning = func(tuning *environment.Tuning) { tuning.DirectBytesPerSecond = 0 }
 	runSchedule(t, config, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindBatch).SentBy(faultyRelay))
