@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -75,7 +76,7 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 			return false, ctx.Err() != nil || visit(index, settled)
 		})
 		if errors.Is(err, outgoingindex.ErrUnusable) {
-			x.signalDemand()
+			wait.Notify(x.demands)
 		}
 		if failure := openError.Load(); failure != nil {
 			err = *failure

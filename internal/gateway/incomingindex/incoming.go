@@ -25,6 +25,7 @@ import (
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/pagefile"
 	"mirova.example/viewsync/internal/storage/recordstore"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -97,7 +98,7 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 		if cursor >= last {
 			return store, nil
 		}
-		x.signalDemand()
+		wait.Notify(x.demands)
 		select {
 		case <-advanced:
 		case <-ctx.Done():
@@ -107,13 +108,6 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 			return nil, errors.Join(fmt.Errorf("the index of incoming payments has reached block %d of %d; "+
 				"retry later, or name the original by sequence and index", cursor, last), failure)
 		}
-	}
-}
-
-func (x *Index) signalDemand() {
-	select {
-	case x.demands <- struct{}{}:
-	default:
 	}
 }
 

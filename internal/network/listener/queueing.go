@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
@@ -142,10 +144,7 @@ func (c *queuedConnection) Close() error {
 		l.admissionCounts[*c.admission]--
 	}
 	c.admission, c.isClosed = nil, true
-	select {
-	case l.released <- struct{}{}:
-	default:
-	}
+	wait.Notify(l.released)
 	return err
 }
 

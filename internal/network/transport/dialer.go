@@ -8,6 +8,7 @@ import (
 	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 func (p *peer) startDialers(ctx context.Context) {
@@ -21,15 +22,7 @@ func (p *peer) startDialers(ctx context.Context) {
 // notifyDialers makes the dialer of each class evaluate shouldDial.
 func (p *peer) notifyDialers() {
 	for _, c := range p.channels {
-		sendSignal(c.wakeDialer)
-	}
-}
-
-// sendSignal does nothing if a signal is pending.
-func sendSignal(signals chan<- struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
+		wait.Notify(c.wakeDialer)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/network/uplink"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // bulkPacer drives an uplink.Pacer with the kernel's measurements of the bulk connections.
@@ -67,7 +68,7 @@ func (b *bulkPacer) newPaceFunc(peer protocol.MemberID) link.PaceFunc {
 	return func(pendingSize int) (size int, delay time.Duration) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		sendSignal(b.hasWrite)
+		wait.Notify(b.hasWrite)
 		return b.pacer.ReserveWrite(readClock(), peer, pendingSize)
 	}
 }

@@ -191,15 +191,6 @@ func (r Result) GetReason() (reason payment.Reason) {
 	return reason
 }
 
-// EncodeResult is the inverse of DecodeOutcome.
-func (r Result) EncodeResult() []byte {
-	result := payment.Result{Reason: r.GetReason()}
-	if r.CreditorMember != nil {
-		result.CreditorMember = int(*r.CreditorMember)
-	}
-	return payment.AppendResult(nil, result)
-}
-
 // Outcome is the answer to a submitted payment.
 type Outcome struct {
 	ID string `json:"id"`

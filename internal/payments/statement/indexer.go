@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
@@ -45,10 +46,7 @@ func (x *Indexer) AddBlock(block *protocol.FullBlock, results protocol.BlockResu
 		x.queuedWeight += block.Block.PayloadSize() + blockWeight
 	}
 	if x.queuedWeight >= indexedWeight {
-		select {
-		case x.filled <- struct{}{}:
-		default:
-		}
+		wait.Notify(x.filled)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
@@ -120,10 +121,7 @@ func (a *admission) enqueue(c *connection, submit *clientapi.Submit) error {
 	queue.weight += entry.weight
 	a.totalWeight += entry.weight
 	a.mutex.Unlock()
-	select {
-	case a.wake <- struct{}{}:
-	default:
-	}
+	wait.Notify(a.wake)
 	return nil
 }
 

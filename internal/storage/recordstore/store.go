@@ -27,6 +27,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/pagefile"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // DefaultReadErrorTimeout is the Options.ReadErrorTimeout of NewOptions.
@@ -211,10 +212,7 @@ func (s *Store) applyChange(change func(next *content) ([]entry, error)) error {
 	defer s.memoryMutex.Unlock()
 	s.content, s.hasChanged = next, true
 	if s.active.addEntries(entries); s.options.SyncEntries > 0 && len(s.active.entries) >= s.options.SyncEntries {
-		select {
-		case s.syncRequests <- struct{}{}:
-		default:
-		}
+		wait.Notify(s.syncRequests)
 	}
 	return nil
 }

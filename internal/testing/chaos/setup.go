@@ -52,7 +52,7 @@ func (r *runner) createCluster(basePort int) error {
 		return err
 	}
 	for id := range s.GetMemberCount() {
-		if err := r.routePeers(*clusterConfig, id, config.GetReplicaPath(directory, id)); err != nil {
+		if err := r.routePeers(id, config.GetReplicaPath(directory, id)); err != nil {
 			return err
 		}
 	}
@@ -91,20 +91,14 @@ func (r *runner) createCluster(basePort int) error {
 }
 
 // routePeers rewrites the peer addresses in the cluster file of replica id.
-func (r *runner) routePeers(cluster config.Cluster, id int, replicaPath string) error {
-	cluster.Replicas = slices.Clone(cluster.Replicas)
-	for peer := range cluster.Replicas {
-		replica := &cluster.Replicas[peer]
-		replica.PeerAddress = r.network.GetAddress(network.Link{From: id, To: peer}).String()
-		if r.scenario.HostNames && peer != id {
-			replica.PeerAddress, replica.ClientAddress = replaceWithHostName(replica.PeerAddress), replaceWithHostName(replica.ClientAddress)
+func (r *runner) routePeers(id int, replicaPath string) error {
+	return localcluster.RewriteAddresses(replicaPath, func(peer *config.Replica) {
+		peer.PeerAddress = r.network.GetAddress(network.Link{From: id, To: peer.ID}).String()
+		if r.scenario.HostNames && peer.ID != id {
+			peer.PeerAddress = replaceWithHostName(peer.PeerAddress)
+			peer.ClientAddress = replaceWithHostName(peer.ClientAddress)
 		}
-	}
-	path := filepath.Join(replicaPath, config.ClusterFileName)
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return cluster.Write(path)
+	})
 }
 
 func replaceWithHostName(address string) string {

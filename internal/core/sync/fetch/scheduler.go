@@ -87,11 +87,6 @@ func (s *Scheduler) GetConnectionTime(size int) time.Duration {
 	return s.window.getConnectionTime(size)
 }
 
-// IsLinkSaturated reports whether recent responses have waited for the link.
-func (s *Scheduler) IsLinkSaturated() bool {
-	return s.window.isLatencyAbove(s.window.getTargetLatency() / 2)
-}
-
 // GetInFlightSize returns the bytes of priority that are requested and have not timed out.
 func (s *Scheduler) GetInFlightSize(priority Priority) (size int) {
 	for _, a := range s.attempts {

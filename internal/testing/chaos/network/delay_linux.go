@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // The source and the destination address of an IPv4 packet lie between these offsets.
@@ -86,10 +88,7 @@ func (l *delayLine) receivePackets() {
 			return // The device is closed.
 		}
 		if l.addPacket(slices.Clone(buffer[:size])) {
-			select {
-			case l.firstPacketChanged <- struct{}{}:
-			default:
-			}
+			wait.Notify(l.firstPacketChanged)
 		}
 	}
 }
