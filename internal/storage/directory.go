@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"mirova.example/viewsync/internal/support/directorylock"
 )
 
 // NewDirectory returns the FileSystem rooted at path. The path need not exist yet.
@@ -21,24 +23,11 @@ type directory string
 func (d directory) resolvePath(name string) string { return filepath.Join(string(d), name) }
 
 func (d directory) Lock() (io.Closer, error) {
-	file, err := os.Open(string(d))
-	if err != nil {
-		return nil, err
+	lock, err := directorylock.TryAcquire(string(d))
+	if errors.Is(err, directorylock.ErrLocked) {
+		return nil, fmt.Errorf("lock %s: %w", string(d), ErrLocked)
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", string(d), err), file.Close())
-	}
-	return directoryLock{file}, nil
-}
-
-type directoryLock struct{ *os.File }
-
-// Close unlocks explicitly, because a child process shares the descriptor between its fork and exec.
-func (l directoryLock) Close() error {
-	return errors.Join(syscall.Flock(int(l.Fd()), syscall.LOCK_UN), l.File.Close())
+	return lock, err
 }
 
 func (d directory) MakeDirectory(name string) error {

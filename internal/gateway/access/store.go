@@ -14,12 +14,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/support/directorylock"
 	"mirova.example/viewsync/internal/support/durablefile"
 	"mirova.example/viewsync/internal/support/textfile"
 )
@@ -154,17 +154,11 @@ func (s Store) isUnchanged(definition *Definition) bool {
 
 // lockTokens waits until no other call changes a token, so that a rotation cannot undo a revocation.
 func (s Store) lockTokens() (unlock func(), _ error) {
-	file, err := os.Open(s.Directory.Path)
+	lock, err := directorylock.Acquire(s.Directory.Path)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", file.Name(), err), file.Close())
-	}
-	return func() {
-		// A child process shares the descriptor between its fork and exec. The lock has no data to lose.
-		_, _ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close()
-	}, nil
+	return func() { _ = lock.Close() }, nil // The lock has no data to lose.
 }
 
 // CreateToken adds a token and returns its secret, which is stored only as a hash.

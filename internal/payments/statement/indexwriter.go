@@ -3,6 +3,7 @@ package statement
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/directorylock"
 )
 
 const (
@@ -54,28 +56,21 @@ func (x Index) modifyFiles(modify func() error) {
 	defer x.writer.mutex.Unlock()
 	lock, err := x.lockDirectory()
 	if err == nil {
-		err = errors.Join(modify(), unix.Flock(int(lock.Fd()), unix.LOCK_UN), lock.Close())
+		err = errors.Join(modify(), lock.Close())
 	}
-	if !errors.Is(err, unix.EWOULDBLOCK) {
+	if !errors.Is(err, directorylock.ErrLocked) {
 		x.writer.reportWrite(err)
 	}
 }
 
-func (x Index) lockDirectory() (*os.File, error) {
+func (x Index) lockDirectory() (io.Closer, error) {
 	if err := os.MkdirAll(x.directory, 0o700); err != nil {
 		return nil, err
 	}
-	directory, err := os.Open(x.directory)
-	if err != nil {
-		return nil, err
-	}
 	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(time.Millisecond) {
-		err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-		if err == nil {
-			return directory, nil
-		}
-		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
-			return nil, errors.Join(err, directory.Close())
+		lock, err := directorylock.TryAcquire(x.directory)
+		if !errors.Is(err, directorylock.ErrLocked) || time.Now().After(deadline) {
+			return lock, err
 		}
 	}
 }
