@@ -21,7 +21,7 @@ The tests of a distant voter, of a rejoiner's headroom and of rolling disk losse
 | The fetch tests' link: 20 simulated minutes, from 1, and a model of connections (f58940a) | The minute is restored for all but the test of thin links, and exceeding it now fails. The model applies only to tests that ask for it |
 | CI on tmpfs (1ad59f4) | Kept; **less coverage** |
 
-Three later changes loosened tests too:
+Three later changes loosened tests too. A model that wrote none of the restorations confirmed each. It noted that the test of late peers ends at its first failing seed:
 
 | Test and change | Verdict |
 |---|---|

@@ -12,4 +12,4 @@ Open. [Workers and one hash pass](../staged-execution.md) made transfers up to t
 **No fix was built.** The profiles are flat. A funding is encoded again, hashed twice and entered in a filter, and none of those is over a fifth of its time. An action copies and compares 8,161 client keys, and checks a signature.
 A higher weight for those instructions would restore the bound, but the weight of a request is computed before it is decoded.
 
-**Test.** The benchmark expects these five to fail from 4 cores on, and bounds every other load as before.
+**Test.** The benchmark expects these five to fail from 4 cores on, where it fails only above 23, and bounds every other load as before.

@@ -27,3 +27,6 @@ each further loss doubles the stall. So every limit that replaces a crashed lead
 **Independent check.** Four processes kept their view through 18 onsets of 10% loss, but so did 7ebecb2, with one needless SUSPECT. A stopped leader was replaced after 0.41 to 0.44 s, and on 7ebecb2 after 0.30 to 0.34 s.
 
 **Resolution.** The behavior is unchanged. It is a [stated bound](../inherent-timing-bounds.md#a-stalled-leader-r273), whose test replaces the expected failure.
+
+**With the one clock,** 5 of 1,500 seeds change the view, against 1 before, which so few cases cannot tell from chance. In seed 173 three followers found the leader silent. In seed 666 one did, two saw its deadline
+pass, and it handed over. Neither was traced further, and no limit was changed.

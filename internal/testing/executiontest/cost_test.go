@@ -19,6 +19,8 @@ import (
 const (
 	// maxCostRatio bounds the execution time of any load over that of transfers of equal weight.
 	maxCostRatio = 10
+	// maxExpensiveCostRatio is 1.5 times what was measured for known issue R1301, so that its loads cannot grow unnoticed.
+	maxExpensiveCostRatio = 23
 	// workerCoreCount is the number of cores from which transfers run on all of their workers.
 	workerCoreCount = 4
 	// quotaWeight is what one of 31 members may have in flight by default.
@@ -116,21 +118,22 @@ func BenchmarkCostPerWeight(b *testing.B) {
 					b.ReportMetric(getMedian(costs)*quotaWeight/1e6, "ms/MiB")
 					if b.ReportMetric(ratio, "transfers"); slices.Contains(expensiveLoadNames, measured.name) && runtime.GOMAXPROCS(0) >= workerCoreCount {
 						highestExpensiveRatio = max(highestExpensiveRatio, ratio)
+						checkCostRatio(b, ratio, maxExpensiveCostRatio)
 					} else {
-						checkCostRatio(b, ratio)
+						checkCostRatio(b, ratio, maxCostRatio)
 					}
 				})
 			}
 		})
 	}
 	if highestExpensiveRatio > 0 {
-		knownbug.ExpectFailure(b, "R1301", func(t testing.TB) { checkCostRatio(t, highestExpensiveRatio) })
+		knownbug.ExpectFailure(b, "R1301", func(t testing.TB) { checkCostRatio(t, highestExpensiveRatio, maxCostRatio) })
 	}
 }
 
-func checkCostRatio(t testing.TB, ratio float64) {
-	if ratio > maxCostRatio {
-		t.Errorf("the load costs %.1f times as much as transfers of equal weight, expected at most %d", ratio, maxCostRatio)
+func checkCostRatio(t testing.TB, ratio float64, maxRatio int) {
+	if ratio > float64(maxRatio) {
+		t.Errorf("the load costs %.1f times as much as transfers of equal weight, expected at most %d", ratio, maxRatio)
 	}
 }
 
