@@ -71,6 +71,9 @@ The checker's ledger has a second implementation that leaves reserved amounts in
 [instant run](../docs/internals/client-record.md#instant-payments) found no violation in the product in fifteen runs of 6 to 20 s, six of them with key rotations and settlement accounts. Its first failures were its own: it read a lookup's missing
 `repeated` as false, and did not allow `future_date` for yesterday's date, which a halt can cause when a day lasts a second.
 
+With partitions added, it passed for members with a replica and for participants. The first run with participants failed on the checker's own assumption that both banks have the same stream:
+a participant does not see a payment to it that ends without a reservation.
+
 ## A delayed setting
 
 A mode change or a mapping that got 504 could execute after a later one, and undo it. The gateway now orders a read first and puts that block in the instruction, as for the status of an account.
