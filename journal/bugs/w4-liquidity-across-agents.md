@@ -1,4 +1,4 @@
-# Fundings that a new settlement agent resent
+# W4: fundings that a new settlement agent resent
 
 Independent tests of clearing and of recorded client histories found four faults, and a review of suspected bugs the fifth. The first fix left the last two.
 
