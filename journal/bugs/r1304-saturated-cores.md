@@ -1,0 +1,23 @@
+# R1304: saturated cores have correct leaders replaced
+
+Open. **Found by** the scenarios on 078896ee, with 31 replicas and the load generator on 16 cores, where the p50 was 40 to 70 ms before any fault. No run lost or repeated a payment, or missed the 10 s.
+
+| Scenario, one run each | View changes | With v0.4.0 on the same cores |
+|---|---|---|
+| `link-60-mbit`, which sets no limit and passed, with rejoins of 2.3, 1.3 and 3.1 s | 7 in 130 s | Not run |
+| `link-120-mbit`, likewise | 6 | Not run |
+| `clients-flood` | **2**, with a p99 of 1.2 s | 0, with 0.6 s |
+| `sync-storm` | **2** | Not run |
+| `uplink-shared`, whose load also exceeds the uplink | **3**, with a p99 of up to 5 s | 0, with up to 16 s |
+
+In `link-60-mbit` the followers logged `deadline` or `score` at the full speed of the quorum clock, while the longest commit gap was 89 ms. So single lanes waited for 0.75 s while blocks committed.
+
+**One cause,** traced with 19 replicas on two busy cores. A peer is charged the elapsed time of its frames, which includes the time for which the thread had no core. The leader was charged 30 to 100 ms for single
+frames, and then left correct origins unread for up to 460 ms. It had to fetch one batch that followers had held for over 400 ms. That run changed no view, and the larger ones were not traced, so the same cause there is an inference.
+v0.4.0 charges in the same way. Why it did better is not known. A cluster of seven behind a shared uplink changed no view with either build, in two runs each.
+
+**No fix was built.** The thread's CPU time would be exact, but shares are parts of `GOMAXPROCS` cores. Elapsed time is what shrinks the share of a flood when the process gets fewer, so that change needs the flood scenarios on saturated cores.
+
+**Wrong guess.** Every start logs a `handover` of view 0, which has no leader. The runner does not count it.
+
+**Test.** `TestPeerIsNotChargedForTimeWithoutACore` is expected to fail.
