@@ -19,6 +19,8 @@
 - **A running process predates the settings.** The commands are read from `settings.toml` at each use, and the cache is indexed by the digest of the plain content, which a plain read fills too.
   So `keys protect` needs no restart, and no command in a running process.
 - **Settings now name programs.** The service owns `settings.toml`, so `sudo viewsync export` would have run a compromised service's program as root. The owner is checked on the descriptor that was read.
+- **A command can ignore `VIEWSYNC_KEY_ID`.** The independent check used a vault with one entry. Each key passed its comparison and destroyed the previous one, and `keys protect` exited with 0.
+  The comparison is now repeated after an unused key has been stored. Comparing all keys at the end of a command would have missed a command that stores only one.
 - **Output can leak.** A store command that prints its input is refused, and standard error is omitted if it holds a line of the key.
 
 ## systemd

@@ -86,6 +86,25 @@ func (f *keyFile) loadSecret(commands *keyCommands) ([]byte, error) {
 	return secret, err
 }
 
+// verifyStorage loads a secret that has just been stored, before and after an unused key is stored too. A command that
+// overwrites one entry of a vault would otherwise destroy each key when it stores the next.
+func (f *keyFile) verifyStorage(commands *keyCommands) error {
+	if _, err := f.loadSecret(commands); err != nil {
+		return err
+	}
+	_, unusedKey, err := generateKeyFile()
+	if err != nil {
+		return err
+	}
+	if _, err := commands.runStore(rand.Text(), unusedKey); err != nil {
+		return err
+	}
+	if _, err := f.loadSecret(commands); err != nil {
+		return fmt.Errorf("%w; if keys.store_command replaces an earlier key, let it name each entry by $%s", err, keyIDVariable)
+	}
+	return nil
+}
+
 func newKeyCommandError(path string, cause error) error {
 	return fmt.Errorf("%w for %s: %s", ErrKeyCommand, path, cause.Error())
 }
@@ -220,7 +239,7 @@ func (s KeyStore) encodeSecret(path string, secret []byte) ([]byte, error) {
 	file := &keyFile{id: rand.Text(), digest: computeSecretDigest(secret)}
 	file.content, err = settings.Keys.runStore(file.id, secret)
 	if err == nil {
-		_, err = file.loadSecret(&settings.Keys)
+		err = file.verifyStorage(&settings.Keys)
 	}
 	if err != nil {
 		return nil, newKeyCommandError(path, err)

@@ -45,11 +45,13 @@ func createProtectedMember(t *testing.T, storeCommand, loadCommand string) (_ *D
 }
 
 func TestFailingKeyCommandChangesNoFile(t *testing.T) {
+	vaultEntry := filepath.Join(t.TempDir(), "entry")
 	for expected, commands := range map[string][2]string{
 		"exit status 3; standard error: \"sealed\"": {`["sh", "-c", "echo sealed >&2; exit 3"]`, rot13Command},
 		"standard error is omitted":                 {`["sh", "-c", "sed -n 2p >&2; exit 1"]`, rot13Command},
 		"printed the key in plain form":             {`["cat"]`, `["cat"]`},
 		"differ from the stored key":                {`["true"]`, rot13Command},
+		"replaces an earlier key":                   {`["sh", "-c", "cat > $0", "` + vaultEntry + `"]`, `["cat", "` + vaultEntry + `"]`},
 		"no such file":                              {rot13Command, `["./absent"]`},
 		"did not exit within":                       {rot13Command, `["sh", "-c", "sleep 60; true"]`},
 		"keys.store_command: ":                      {`["yes"]`, rot13Command},
