@@ -14,7 +14,7 @@ func TestTrySendAllStartsTheSendDelay(t *testing.T) {
 	session, err := c.OpenSession(ctx, client.SessionOptions{})
 	require.NoError(t, err)
 	defer session.Close()
-	require.Equal(t, session.GetSendDelay(), 0)
+	require.WaitUntil(t, 10*time.Second, "the send delay of the opening request ends", func() bool { return session.GetSendDelay() == 0 })
 	// The delay can end before this goroutine reads it, so the test sends until it has seen one.
 	require.WaitUntil(t, 10*time.Second, "a request starts the send delay", func() bool {
 		_, err := session.TrySendAll([][][]byte{{newTransfer(t, 1)}})
