@@ -54,6 +54,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Leftover proposals, and keys without a holder](vote-subjects.md)
 - [What identifies a cluster, and who may write a genesis log](cluster-identity.md)
 - [Key commands](key-commands.md)
+- [The offline governance key](governance-key.md)
 - [Older programs](older-programs.md)
 - [The rest of protocol version 5](protocol-version-5.md)
 
@@ -105,6 +106,9 @@ Each page records one design decision: the problem, the options with their numbe
 - [Single HTTP payments](http-payments.md)
 - [Tokens and the access log](tokens.md)
 - [Token expiry and limits](token-limits.md)
+- [Audit log](audit-log.md)
+- [Client certificates](client-certificates.md)
+- [Status requests and decisions in ISO 20022](status-requests.md)
 - [Stated rules in place of guesses in payment files](file-rules.md)
 - [Input that was ignored](ignored-input.md)
 - [The CPU cost of clients, honest and not](client-cost.md)
