@@ -96,6 +96,11 @@ view change and the new one twelve; a target is only reported. Simulated with 31
 `disk-bit-flips` ended 3 s after a restart, before a scrub at 16 MiB/s could have read the log. The wait precedes only the final check, which still requires every block to be repaired, and
 which exposed a defect after the change. There are also more flips, and each start must reach `history_complete`. This verdict is from reading.
 
+## A flood that was too weak
+
+`clients-flood` requires a refusal. On 32 quiet cores the cluster ordered the whole flood of a million instructions a second, so it failed three of three runs, with v0.4.0 too. Each flooder now also sends 128 requests at once every 2 s,
+which exceed the lane and the member's queue together. The steady flood and every limit are unchanged. With four replicas and a twentieth of the load, the refusals rose from 0 to 367.
+
 ## The soak
 
 Gateways no longer cap their statement index, so its expiry by age is checked. Archive files are again deleted during a backfill: `offline_through`, which is read at the start, is set one round ahead.

@@ -12,6 +12,9 @@ Open. **Found by** the scenarios on 078896ee, with 31 replicas and the load gene
 
 In `link-60-mbit` the followers logged `deadline` or `score` at the full speed of the quorum clock, while the longest commit gap was 89 ms. So single lanes waited for 0.75 s while blocks committed.
 
+**On 32 quiet cores,** v0.4.0 and 0ba2c691 ran alternately, three times each, and neither had a view change too many. `restart-and-cut-ten`, `uplink-shared` and `link-60-mbit` passed every time, with equal rejoin times.
+`clients-flood` had a p99 of 45 to 127 ms with v0.4.0 and of 69 to 89 ms now, but [failed in both](../weakened-tests.md#a-flood-that-was-too-weak) because nothing was refused.
+
 **One cause,** traced with 19 replicas on two busy cores. A peer is charged the elapsed time of its frames, which includes the time for which the thread had no core. The leader was charged 30 to 100 ms for single
 frames, and then left correct origins unread for up to 460 ms. It had to fetch one batch that followers had held for over 400 ms. That run changed no view, and the larger ones were not traced, so the same cause there is an inference.
 v0.4.0 charges in the same way. Why it did better is not known. A cluster of seven behind a shared uplink changed no view with either build, in two runs each.

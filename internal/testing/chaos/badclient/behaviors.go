@@ -17,10 +17,13 @@ import (
 )
 
 const (
-	// floodRate is in instructions per second. Ten members offer more than the cluster can order.
+	// floodRate is in instructions per second. A fast cluster can order that of ten members.
 	floodRate        = 100_000
 	floodRequestSize = 1000
 	floodDuration    = 2 * time.Second
+	// floodBurstCount requests at once weigh more than an origin's lane and a member's queue hold together, so even a fast
+	// cluster refuses some. They fit in sendQueueLimit.
+	floodBurstCount = 128
 	// A member's input budget allows about unreadStreamCount subscriptions per unreadInterval.
 	unreadStreamCount = 1000
 	unreadInterval    = 500 * time.Millisecond
@@ -166,17 +169,17 @@ func readReply(connection *link.Connection, digest protocol.Hash) (protocol.Repl
 }
 
 func (m *member) floodRequests(ctx context.Context) error {
-	return m.floodInstructions(ctx, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize))
+	return m.floodInstructions(ctx, m.newTransfers(m.directory.Self.ID, 0, floodRequestSize), floodBurstCount)
 }
 
 // floodNoOps sends the member's own replica empty instructions, which have the highest weight for their size.
 func (m *member) floodNoOps(ctx context.Context) error {
 	m.target = m.directory.Self.ID
-	return m.floodInstructions(ctx, make([][]byte, floodRequestSize))
+	return m.floodInstructions(ctx, make([][]byte, floodRequestSize), 0)
 }
 
-// floodInstructions submits one validly signed request with instructions at floodRate, and ignores refusals.
-func (m *member) floodInstructions(ctx context.Context, instructions [][]byte) error {
+// floodInstructions submits one validly signed request with instructions burstCount times at once and then at floodRate, and ignores refusals.
+func (m *member) floodInstructions(ctx context.Context, instructions [][]byte, burstCount uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, floodDuration)
 	defer cancel()
 	connection, err := m.dialTarget(ctx, m.key)
@@ -184,9 +187,12 @@ func (m *member) floodInstructions(ctx context.Context, instructions [][]byte) e
 		return err
 	}
 	request := m.newRequest(0, 1, instructions)
+	for attempt := range burstCount {
+		sendFrames(connection, encodeSubmit(attempt, request))
+	}
 	ticker := time.NewTicker(time.Second * floodRequestSize / floodRate)
 	defer ticker.Stop()
-	for attempt := uint32(0); ; attempt++ {
+	for attempt := burstCount; ; attempt++ {
 		select {
 		case <-ticker.C:
 			// A full queue would drop an announcement without its frame.
