@@ -23,11 +23,17 @@ Several matches, or one whose end-to-end ID or amount contradicts the request, g
 
 AG09 needs a day from which the record would still exist: the stated settlement date, or two days before `AccptncDtTm`, or else the ledger's first day. So a request with neither gets AG09 only while no record can have expired.
 
-## A payee's request (W1791, open)
+## A payee's request (W1791)
 
-A member asks about the payments that it has sent. A request with the `MsgId` of an incoming document is refused, and the text of AG09 says "this member has sent no such payment".
-A search of the incoming index was rejected: it lacks reserved payments, may be deferred for hours, and another bank's equal `TxId` would deny the final answer about an own payment for ever.
-Nor can a gateway fence another member's payment that is still on its way. `TestStatusRequestOfThePayeeDoesNotDenyAnIncomingPayment` is marked as expected to fail.
+A payee that asked about a settled incoming payment got AG09, because a gateway finds only the payments that its member has sent.
+
+| Option | Result |
+|---|---|
+| Search the incoming index too | Rejected on paper. It lacks reserved payments, may be deferred for hours, and another bank's equal `TxId` would deny the final answer about an own payment for ever. Nor can a gateway fence another member's payment that is still on its way |
+| Require an own debtor account in `OrgnlTxRef` | Rejected on paper. It costs a query for each transaction, and a bank would have to add an element to its requests |
+| **Answer AG09 only if `OrgnlMsgId` is stated** | A message ID is known only to the two ends of one hop. The payee has that of the incoming document, which is refused, so any other one claims a message that the member has sent. Without one, or with `NOTPROVIDED`, the answer is `PDNG` |
+
+The gateway stores no `MsgId`, so it cannot check that claim. A payee that invents one is told, truly, that it has sent no such payment.
 
 ## Decisions
 

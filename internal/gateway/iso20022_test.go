@@ -29,8 +29,13 @@ func formatTransferMessage(transactions ...string) string {
 		len(transactions), strings.Join(transactions, "\n"))
 }
 
+func formatOriginalGroup(messageID string) string {
+	return "<OrgnlGrpInf><OrgnlMsgId>" + messageID + "</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
+}
+
 func formatStatusRequest(transactions ...string) string {
-	return "<Document><FIToFIPmtStsReq><GrpHdr/><TxInf>" + strings.Join(transactions, "</TxInf><TxInf>") + "</TxInf></FIToFIPmtStsReq></Document>"
+	return "<Document><FIToFIPmtStsReq><GrpHdr/>" + formatOriginalGroup("M") +
+		"<TxInf>" + strings.Join(transactions, "</TxInf><TxInf>") + "</TxInf></FIToFIPmtStsReq></Document>"
 }
 
 func formatDecisionMessage(messageID, statusElements string) string {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -109,10 +108,18 @@ func TestStatusRequestThatDescribesAnotherPaymentGetsNoOutcome(t *testing.T) {
 
 func TestStatusRequestOfThePayeeDoesNotDenyAnIncomingPayment(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	cluster.startPayer().requireSettled(newPayment("tx", "1"))
+	submitted := newPayment("tx", "1")
+	submitted.UETR = isoUETR
+	cluster.startPayer().requireSettled(submitted)
 	payee := cluster.startGateway(1)
-	response := payee.sendRequest(http.MethodPost, api.ISO20022Path, formatStatusRequest(transactionElement))
-	defer response.Body.Close()
-	summary := summarizeReport(t, payee.readValidResponse(response))
-	knownbug.ExpectFailure(t, "W1791", func(t testing.TB) { require.Equal(t, strings.Contains(summary, "RJCT"), false) })
+	for _, group := range []string{"", formatOriginalGroup("NOTPROVIDED"), formatOriginalGroup("notprovided")} {
+		request := strings.Replace(formatStatusRequest(transactionElement, "<OrgnlUETR>"+isoUETR+"</OrgnlUETR>"), formatOriginalGroup("M"), group, 1)
+		payee.requireReport("", request, "tx PDNG NARR direction, PDNG NARR direction")
+	}
+}
+
+func TestStatusRequestWithoutAMessageIDReportsASentPayment(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	payer.requireSettled(newPayment("tx", "1"))
+	payer.requireReport("", strings.Replace(formatStatusRequest(transactionElement), formatOriginalGroup("M"), "", 1), "tx ACSC")
 }

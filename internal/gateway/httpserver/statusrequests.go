@@ -85,8 +85,12 @@ func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request
 	return matches, err
 }
 
-// explainAbsence returns the status of a payment that a lookup has not found. It may have executed if its record can be missing.
+// explainAbsence returns the status of a payment that a lookup has not found. It may have executed if its record can be missing,
+// or if another member has sent it.
 func (s *Server) explainAbsence(ctx context.Context, request *iso20022.StatusRequest) (iso20022.Outcome, error) {
+	if !request.NamesSentMessage {
+		return iso20022.Outcome{NeedsMessageID: true}, nil
+	}
 	if request.TransactionID == "" && s.Committee.Version == protocol.Version1 {
 		return iso20022.Outcome{IsUnknown: true}, nil
 	}

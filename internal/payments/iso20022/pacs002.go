@@ -31,6 +31,7 @@ const (
 	ambiguousInformation   = "ambiguous: several payments have this OrgnlTxId; state OrgnlUETR, or a payment ID in OrgnlTxId"
 	mismatchInformation    = "mismatch: the payment with this identifier has another "
 	absentInformation      = api.CodeNotFound + ": this member has sent no such payment"
+	directionInformation   = "direction unknown: not among the payments sent; state the MsgId of the sent message in OrgnlMsgId"
 	missingDateInformation = "date missing: not found in the duplicate window; state OrgnlTxRef/IntrBkSttlmDt or AccptncDtTm"
 )
 
@@ -152,6 +153,8 @@ type Outcome struct {
 	IsPending, IsAbsent bool
 	// IsAmbiguous means that a status request names several payments, and NeedsDate that it may name a forgotten one.
 	IsAmbiguous, NeedsDate bool
+	// NeedsMessageID means that a status request names no sent payment, and may name an incoming one.
+	NeedsMessageID bool
 	// Mismatch is the result of Description.FindMismatch for a status request.
 	Mismatch string
 	// Sequence is zero if the payment has no position.
@@ -186,6 +189,8 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 		status.setUnknown(ambiguousInformation)
 	case outcome.Mismatch != "":
 		status.setUnknown(mismatchInformation + outcome.Mismatch)
+	case outcome.NeedsMessageID:
+		status.setUnknown(directionInformation)
 	case outcome.NeedsDate:
 		status.setUnknown(missingDateInformation)
 	case outcome.Reason == payment.ReasonNotReserved:

@@ -15,6 +15,8 @@ type StatusRequest struct {
 	TransactionID, UETR string
 	// EarliestDay is a business day before which the payment has not executed, or 0 if the request implies none.
 	EarliestDay payment.Date
+	// NamesSentMessage means that OrgnlMsgId is that of a message from the member. Otherwise a payee may be asking.
+	NamesSentMessage bool
 	// Description must be true of the payment that is found.
 	Description Description
 	// Original has the identifiers that the request states.
@@ -40,15 +42,17 @@ func ReadStatusRequests(input io.Reader, clusterID protocol.Hash) ([]StatusReque
 
 // parseStatusRequest needs TxId or UETR. The payment may exist although no payment has another of its identifiers as its ID.
 func (r *reference) parseStatusRequest(clusterID protocol.Hash) (request StatusRequest, err error) {
-	if strings.HasPrefix(r.fields["OrgnlMsgId"], getMessageIDPrefix(clusterID)) {
+	messageID := r.fields["OrgnlMsgId"]
+	if strings.HasPrefix(messageID, getMessageIDPrefix(clusterID)) {
 		return request, paymentfile.NewError(r.line, "OrgnlMsgId", "names an incoming payment, expected one that the member has sent; read the stream instead")
 	}
+	request.NamesSentMessage = messageID != "" && !strings.EqualFold(messageID, placeholderID)
 	// The lookup compares the two other identifiers.
 	description := r.getDescription()
 	request.Description = Description{EndToEndID: description.EndToEndID, Amount: description.Amount}
 	original := paymentfile.OriginalIDs{TransactionID: r.fields["OrgnlTxId"], UETR: r.fields["OrgnlUETR"]}
 	if name := r.fields["OrgnlMsgNmId"]; name != "" && IsISOIdentifier(name) {
-		original.MessageID = r.fields["OrgnlMsgId"]
+		original.MessageID = messageID
 		original.MessageName = name
 	}
 	request.Original = original

@@ -114,7 +114,7 @@ func (c *client) exchangeMessages(ctx context.Context) {
 	for _, row := range rows {
 		uetr := formatOptionalElement("OrgnlUETR", drawElement(c.random, []string{"", row.UETR}))
 		reference := formatOptionalElement("OrgnlTxRef", formatOptionalElement("IntrBkSttlmDt", row.Date))
-		requests = append(requests, "<TxInf><OrgnlTxId>"+row.ID+"</OrgnlTxId>"+uetr+reference+"</TxInf>")
+		requests = append(requests, "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId></OrgnlGrpInf><OrgnlTxId>"+row.ID+"</OrgnlTxId>"+uetr+reference+"</TxInf>")
 	}
 	c.sendMessage(ctx, formatMessage("FIToFIPmtStsReq", requests), unlimitedAttempts)
 	if c.random.IntN(2) == 0 {
