@@ -24,7 +24,7 @@ func newGatewayCommand() *cobra.Command {
 		Long: `Run the member's HTTP API in the foreground, without its replica. "viewsync replica" runs a gateway
 too, unless settings.toml has disabled = true under [gateway]. A member may run several, each with its
 own directory; they find each other, and one takes over when another fails. A participant runs only this.
-Of the directory's secrets, the gateway reads only gateway.key and its tokens.`,
+Of the directory's secrets, the gateway reads only gateway.key, its tokens and those that settings.toml names.`,
 		Example: `  viewsync gateway --dir cluster/replica-0`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

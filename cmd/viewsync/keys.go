@@ -21,7 +21,8 @@ func newKeysCommand() *cobra.Command {
 		Long: `Replace the member's replica, client and gateway keys, and return once the new ones are in force.
 Nothing restarts: the replica, gateway and clients of this directory move to the new keys. If the
 command is interrupted, run it again. It exits with 0 only if it has retired every key that was in
-force when it began. Afterwards, back up everything in DIR except data/.`,
+force when it began. Afterwards, back up everything in DIR except data/.
+A gateway with another directory stops paying until it has the new gateway.key; --prepare avoids that.`,
 		Example: "  viewsync keys rotate --dir /var/lib/viewsync",
 		Args:    cobra.NoArgs,
 	}, func(run *memberRun, _ []string) error {

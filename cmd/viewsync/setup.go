@@ -41,16 +41,18 @@ func newSetupKeysCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			addresses := config.NewAddresses(host, basePort)
+			recipient := "whoever assembles the cluster, or to a member of a running one"
 			if isParticipant {
 				addresses = config.Addresses{GatewayAddress: addresses.GatewayAddress}
+				recipient = `a voter of the running cluster, who proposes "add-participants"`
 			} else if host == "" {
 				return errors.New(`required flag(s) "host" not set`)
 			}
 			if err := setup.CreateMember(directory, name, addresses); err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Send %s to whoever assembles the cluster, or to a member of a running one. The other files in %s are secret.\n",
-				filepath.Join(directory, config.DescriptorFileName), directory)
+			fmt.Fprintf(command.OutOrStdout(), "Send %s to %s. The other files in %s are secret.\n",
+				filepath.Join(directory, config.DescriptorFileName), recipient, directory)
 			return nil
 		},
 	}

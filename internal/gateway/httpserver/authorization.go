@@ -42,8 +42,8 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		}
 	}
 	if caller == nil {
-		return nil, refuseToken(writer,
-			`send the header "Authorization: Bearer TOKEN" with the content of gateway.token, or a token from "viewsync tokens create"`)
+		return nil, refuseToken(writer, `the token is missing, revoked or unknown to this gateway; send the header "Authorization: Bearer TOKEN" `+
+			`with the content of gateway.token, or a token from "viewsync tokens create" whose file is in this gateway's directory`)
 	}
 	writer.presentedTokenName = caller.TokenName
 	if err := caller.BindCertificate(request.TLS, s.Directory.Settings.Gateway.ClientCA != ""); err != nil {
