@@ -150,6 +150,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Do the tests notice a broken rule?](mutation-checks.md)
 - [Evidence that late copies do not pay](client-record.md)
 - [An hour that stands for weeks](soak.md)
+- [Following the manual as a new user](newcomer-trial.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent check of the first release](first-release-promise-check.md)
 - [Reading the caveats](caveats.md)
