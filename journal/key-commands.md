@@ -15,7 +15,7 @@
 - **Absent is not the same as unloadable.** Three callers took any read error for a missing key. `keys rotate` would have skipped the handover and overwritten the only key that opens
   earlier details, and `statement` would have printed `sealed`. `ErrKeyCommand` now fails both. It wraps no cause, since a missing program matches `fs.ErrNotExist`.
 - **The event loop reads keys** when an epoch names a new one. It now starts the load and polls, through the path that already existed for a key file that arrives late.
-  The cost is that a replica does not vote between the epoch's start and the end of the load. The `Public-Key` header keeps a search from running the command for six files.
+  The cost is that a replica does not vote between the epoch's start and the end of the load, unless the rotation has preloaded the key. The `Public-Key` header keeps a search from running the command for six files.
 - **A running process predates the settings.** The commands are read from `settings.toml` at each use, and the cache is indexed by the digest of the plain content, which a plain read fills too.
   So `keys protect` needs no restart, and no command in a running process.
 - **Settings now name programs.** The service owns `settings.toml`, so `sudo viewsync export` would have run a compromised service's program as root. The owner is checked on the descriptor that was read.
@@ -28,6 +28,8 @@
 `systemd-creds decrypt` of systemd 252 reads a host secret that only root may read, and the unit runs as `viewsync`. The manual therefore lets systemd decrypt one wrapping key for `age`.
 The cluster test runs `systemd-creds` directly, with a host secret of its own. No test runs the unit under a service manager.
 
-## Not done
+## A command that fails only for the service
 
-Rotation does not ask the running replica whether it can load the next key. If the command works for the operator and fails for the service, that replica counts among the f faults until the command is repaired.
+At first a rotation then succeeded, and the replica counted among the f faults until the command was repaired. Now `keys rotate` requests `/v1/next-keys` from the admin address before it signs anything.
+The replica loads the `.next` files into its cache, so a later failure of the command cannot affect the rotation either. The request needs no credential: it runs at most one command at a time for each file, and none after a success.
+Polling for `.next` files was rejected on paper, since the rotation would not learn the result. A separate gateway has no address that the directory names, so it is not asked.

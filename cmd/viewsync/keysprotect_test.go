@@ -144,8 +144,19 @@ func TestFailingKeyCommandStopsNothingThatRunsAndLosesNoKey(t *testing.T) {
 	requireFailure(t, "key command failed", c.getArguments(0, "keys rotate")...)
 	requireFailure(t, "key command failed", c.getArguments(0, "statement --date current")...)
 
-	// The command hangs only in the replica's process, which cannot load its next keys until the prelude changes.
-	setLoadPrelude("while grep -qaP '\\x00replica\\x00' /proc/$PPID/cmdline && test -s prelude; do sleep 0.05; done")
+	const isReplicaScript = "grep -qaP '\\x00replica\\x00' /proc/$PPID/cmdline"
+	setLoadPrelude("if " + isReplicaScript + "; then echo vault is sealed >&2; exit 1; fi")
+	requireFailure(t, "vault is sealed", c.getArguments(0, "keys rotate")...)
+	requireContains(t, c.runCommand(0, "members list"), "Epoch 0,")
+	c.waitForVoters(0, 1, 2, 3)
+
+	// The command hangs only in the replica's process, which cannot load its next keys until the prelude changes. The rotation
+	// cannot ask it, as from another host.
+	settings, err := os.ReadFile(c.getPath(0, config.SettingsFileName))
+	require.NoError(t, err)
+	settings = fmt.Appendf(settings, "[listen]\nadmin = '127.0.0.1:%d'\n", reserveBasePort(t, 1))
+	require.NoError(t, os.WriteFile(c.getPath(0, config.SettingsFileName), settings, 0o600))
+	setLoadPrelude("while " + isReplicaScript + " && test -s prelude; do sleep 0.05; done")
 	c.runCommand(0, "keys rotate")
 	_, err = c.WaitUntil(ctx, []int{0}, func(samples []localcluster.Sample) error {
 		if sample := &samples[0]; sample.Err != nil || sample.Epoch != 1 || !strings.Contains(sample.Reason, "key has been replaced") {

@@ -113,6 +113,24 @@ func (d *Directory) PrepareNextKeys() (keys [3]ed25519.PrivateKey, _ error) {
 	return keys, durablefile.Sync(d.Path)
 }
 
+// HasProtectedNextKey reports whether a next key needs keys.load_command.
+func (d *Directory) HasProtectedNextKey() bool {
+	return slices.ContainsFunc(keyFileNames[:], func(name string) bool {
+		file, err := readKeyFile(filepath.Join(d.Path, name+NextKeySuffix))
+		return err == nil && file.isProtected()
+	})
+}
+
+// LoadNextKeys loads each existing successor of the key files fileNames, so that this process needs no command to move to it.
+func (d *Directory) LoadNextKeys(fileNames ...string) error {
+	for _, name := range fileNames {
+		if _, err := ReadPrivateKey(filepath.Join(d.Path, name+NextKeySuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // RemoveNextKeys durably undoes PrepareNextKeys. The caller must know that those keys cannot come into force.
 func (d *Directory) RemoveNextKeys() error {
 	for _, name := range keyFileNames {

@@ -61,3 +61,11 @@ func (k *keyring) findSigner(publicKey signing.PublicKey) signing.Signer {
 }
 
 func (k *keyring) Sign(digest signing.Digest) signing.Signature { return k.current.Load().Sign(digest) }
+
+// loadNextKeys may run on any goroutine.
+func (s *server) loadNextKeys() error {
+	if s.RunGateway == nil {
+		return s.directory.LoadNextKeys(config.ReplicaKeyFileName)
+	}
+	return s.directory.LoadNextKeys(config.ReplicaKeyFileName, config.GatewayKeyFileName)
+}

@@ -262,7 +262,7 @@ func openListener(ctx context.Context, name, address string) (*net.TCPListener, 
 func (s *server) serveAdmin(ctx context.Context, adminListener net.Listener) {
 	s.Health.Metrics.MustRegister(s.listCollectors()...)
 	httpServer := admin.NewServer(admin.NewHandler(admin.Config{
-		Monitor: s.monitor, GetEvidence: s.getEvidence, Health: s.Health, EnableProfiling: s.EnableProfiling,
+		Monitor: s.monitor, GetEvidence: s.getEvidence, LoadNextKeys: s.loadNextKeys, Health: s.Health, EnableProfiling: s.EnableProfiling,
 	}), s.Logger)
 	s.reportStatusConditions(new(s.monitor.GetStatus()))
 	getLimit := func() int { return listener.GetLimits(s.epochs.Load()).AdminConnections }

@@ -11,6 +11,9 @@ import (
 	"mirova.example/viewsync/internal/support/health"
 )
 
+// NextKeysPath runs Config.LoadNextKeys. The results are cached, so repeated requests run no further command.
+const NextKeysPath = "/v1/next-keys"
+
 //go:embed page
 var embedded embed.FS
 
@@ -19,6 +22,8 @@ type Config struct {
 	Monitor *Monitor
 	// GetEvidence returns false while the data directory has not been read.
 	GetEvidence func() (Evidence, bool)
+	// LoadNextKeys loads the keys that the process needs after a rotation.
+	LoadNextKeys func() error
 	// Health provides the metrics.
 	Health *health.Registry
 	// EnableProfiling serves /debug/pprof/. It is off by default because a profile costs CPU time and
@@ -44,6 +49,13 @@ func NewHandler(config Config) http.Handler {
 			return
 		}
 		writeJSON(response, evidence)
+	})
+	mux.HandleFunc("GET "+NextKeysPath, func(response http.ResponseWriter, _ *http.Request) {
+		if err := config.LoadNextKeys(); err != nil {
+			http.Error(response, err.Error(), http.StatusFailedDependency)
+			return
+		}
+		fmt.Fprintln(response, "ok")
 	})
 	mux.HandleFunc("GET /livez", func(response http.ResponseWriter, _ *http.Request) {
 		config.Monitor.getRawStatus() // blocks while the event loop is stuck

@@ -96,15 +96,15 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 	return err
 }
 
-// enactFreshKeys is enactNextKeys for a directory without next keys. If the cluster refuses them, it removes them: no
-// other request holds them, and they would cost the next rotation a second own change.
+// enactFreshKeys is enactNextKeys for a directory without next keys. If the cluster or the replica refuses them, it removes
+// them: no other request holds them, and they would cost the next rotation a second own change.
 func (m *Member) enactFreshKeys(ctx context.Context) error {
 	// PrepareNextKeys syncs the directory.
 	if err := os.WriteFile(m.getMarkerPath(), nil, 0o600); err != nil {
 		return err
 	}
 	err := m.enactNextKeys(ctx)
-	if errors.Is(err, governance.ErrRefused) {
+	if errors.Is(err, governance.ErrRefused) || errors.Is(err, errNextKeysUnloadable) {
 		if removalError := m.directory.RemoveNextKeys(); removalError != nil {
 			return errors.Join(err, removalError)
 		}
@@ -125,6 +125,9 @@ func adviseKeepingNextKeys(err error) error {
 func (m *Member) enactNextKeys(ctx context.Context) error {
 	keys, err := m.directory.PrepareNextKeys()
 	if err != nil {
+		return err
+	}
+	if err := m.preloadNextKeys(ctx); err != nil {
 		return err
 	}
 	getPublicKey := func(index int) signing.PublicKey { return signing.PublicKey(config.GetPublicKey(keys[index])) }
