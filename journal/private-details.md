@@ -83,7 +83,18 @@ protects no gateway that is cut off for longer. Balance reads, status changes, o
 
 Three facts are final: version 5 is active, a code is mapped, and a code has two accounts and so can never be mapped. The listing now has the third for every code, and a hash of the first account's ID.
 Only a valid IBAN under an unmapped code with at most one account, other than that account, is undecided. It costs an ordered read and a query of the listing, and is no account of the ledger unless it was just opened.
-Before version 5 every group of payments and every call about an account costs that read. A cluster is in that state only during its upgrade. The added latency was not measured.
+Before version 5 every group of payments and every call about an account costs that read. A cluster is in that state only during its upgrade, which may last weeks.
+
+It was measured with `bench --gateways --duration 3s` at one member, on three replicas of this release and one of v0.4.0, which shared four cores with the generator and kept their data in memory. The builds before and after the change ran alternately.
+
+| Load | Runs | Median without the read, ms | With it, ms |
+|---|---|---|---|
+| 500 single payments a second | 3 | 5.1, 5.7, 5.3 | 12.1, 12.3, 14.5 |
+| 10,000 a second in batches of 100 | 3 | 5.9, 5.6, 5.6 | 8.6, 7.8, 9.7 |
+| 4,000 single payments a second | 1 | 11.2 | 20.8 |
+| 20,000 a second on a stream | 1 | 13.4 | 15.6 |
+
+Every run saved all that was offered. With two of the four replicas paused, a payment got 504 and settled once after they resumed, and a balance read and an opening got 503, each at its timeout.
 
 What remains cannot be removed. A request that is accepted before the activation or the mapping has executed may be signed in public, and a signed request cannot be recalled. An IBAN with wrong check digits has no bank code to hide behind.
 The hash has 32 bits, so one customer's IBAN in 2^32 is taken for the settlement account outside a payment, and a participant can test guesses of that account, as the query for owners already allows.
