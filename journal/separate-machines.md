@@ -38,3 +38,6 @@ The machines are returned while that is worked on, and a second set of alternati
 The short set raised a third question. These machines lost 0 to 13% of their time while every core spun, but 16% in the median and up to 71% under the real load.
 Is the rest of the miss the product's, or the cost of waking an idle virtual CPU and of touching memory for the first time? One machine cannot tell, because its cores are never idle
 at this load. A set of single runs on the same 31 machines varies those two conditions, the disk and the flow control.
+
+The alternating set lost the results of the busiest firm's machine, which exceeded a size limit when they were collected. The first question is about that firm,
+so the runs with single payments are repeated on 31 new machines, with one run of the instant load at half the rate.
