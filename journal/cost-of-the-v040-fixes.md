@@ -3,7 +3,7 @@
 Release v0.4.0 only fixed bugs, and chose a right result over speed wherever the two conflicted. These were the prices.
 The notes in [bugs/](bugs/) have the options and numbers of each fix.
 
-- On one machine, [latency is slightly higher and the peak about an eighth lower](../docs/performance.md#this-version).
+- On one machine, [latency is slightly higher and the peak about an eighth lower](earlier-figures.md#this-version).
 - Above three times the standard load, the cluster [slows down for a rejoining replica](../docs/internals/timing.md#headroom-for-a-rejoin), and a Byzantine voter can make it do so.
 - After congestion, a missing batch is [fetched later](../docs/internals/timing.md#full-links).
 - A single commit of over 2.85 s, not 6, ends an [extended view](../docs/internals/timing.md#pacemaker).

@@ -41,3 +41,47 @@ at this load. A set of single runs on the same 31 machines varies those two cond
 
 The alternating set lost the results of the busiest firm's machine, which exceeded a size limit when they were collected. The first question is about that firm,
 so the runs with single payments are repeated on 31 new machines, with one run of the instant load at half the rate.
+
+## Results
+
+Each line is one run, with p50 / p99 in ms for single payments and thousands a second for the peak. The short set and the conditions ran 078896ee, the latter with the generator's fix.
+
+| Set | Build and condition | Single | Peak |
+|---|---|---|---|
+| Short; median steal 9 to 25% | This version | 128 / 391 | 439 |
+| | v0.4.0 | 175 / 2,183, with refusals | 404 |
+| | `pacing_percent = 0` | 196 / 2,136, with refusals | 510, with five replicas behind |
+| Conditions; median steal 2% without busy loops | This version | 98 / 151 | |
+| | Full page cache | 93 / 145 | 687 |
+| | A busy loop of idle priority on each core | 146 / 1,725 | |
+| | Both | 159 / 297 | 527; v0.4.0 392 |
+| | Both, and flow control from a lag of 0.5 s in place of 0.15 s | | 491 |
+| | Both, without flow control: on disk / on tmpfs | | 637 / 672, with most replicas behind |
+
+**Wrong guess: that waking idle virtual CPUs caused the steal time.** Busy loops made everything worse, probably because the host charges its own work for the machine to the same quota.
+The full page cache was kept for both builds. Its gain by itself was not isolated for the peak, since the short set had other hosts. A later onset of flow control gained nothing, so the rule stays.
+
+**The generator caused the busiest firm's collapse, in both builds.** With 2,048 connections, its 11,600 payments a second queued as soon as a request took 176 ms. A shard now has up to 12,000.
+With those, v0.4.0 also carries the load, on twice the cores. The earlier comparisons that show it with seconds of waiting overstate this version's gain.
+
+The alternating sets ran b9a2a642, with this version's generator for both builds:
+
+| Measure | This version | v0.4.0 |
+|---|---|---|
+| Single, first set, without the busiest firm | 96 / 254; 91 / 153; 94 / 153 | 103 / 311; 118 / 296; 92 / 291 |
+| Single, repeated set, all firms | 112 / 310; 100 / 271; 93 / 210 | 95 / 982; 102 / 348; 93 / 497 |
+| The same, the busiest firm | 121 / 200; 106 / 156; 89 / 145 | 115 / 190; 122 / 313; 90 / 158 |
+| Ten down, without the busiest firm | 137 / 244; 164 / 588; 190 / 384 | 137 / 269; 164 / 365; 1,139 / 4,674 |
+| Their rejoin after a restart, s | 1.86; 1.39; 3.06 | 3.14; 3.33; 1.85 |
+| Peak | 656; 774; 679 | 483; 530; 485 |
+| Longest lag of a replica in it, s | 4.2; 9.3; 3.5 | 4.7; 3.1; 5.7 |
+| Peak with one restart, and the rejoin | 785, 1.69 s | 578, 0.82 s |
+
+**Neither required target is met.** In each run with single payments, the firm with the worst p99 had 32 to 63% steal time, but the busiest firm also missed 150 ms in two runs of three.
+The peak is 1.40 times that of v0.4.0, and by the strict definition neither build's figure counts, because the replica with the most steal time fell seconds behind.
+
+**Roofline.** At 687,000 a second, a replica took 1.65 cores, and the median machine was 72% busy, the rest with the network's tunnel and the generator. Four cores then allow about 950,000, and a machine with 30% steal time about 670,000.
+The profile is flat: execution 25%, the gateway about 18%, writing and reading frames 15%, signature checks 7%, SHA-256 6%. Execution takes 0.4 cores, so no single thread is the limit.
+
+**The instant load failed here.** At 40,000 a second, the short set gave 248 / 7,565 ms with 87,664 refusals, and a run with the larger connection pools had waits of over 10 s and did not finish.
+At 20,000 a second, the busiest firm's machine used 5.9 cores, of which its replica took 1.5, so its generator, which also plays the payee, was probably saturated. That was not profiled, and a limit in the product is not ruled out.
