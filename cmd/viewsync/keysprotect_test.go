@@ -76,7 +76,10 @@ func TestProtectedKeysAreNeverOnDiskInPlainForm(t *testing.T) {
 
 func checkProtectedKeys(t *testing.T, storeScript, loadScript string) {
 	c, ctx, search := startGovernedCluster(t, 0), newTestContext(t), &keySearch{t: t}
-	requireContains(t, c.runCommand(0, "submit "+writeTemporaryFile(t, formatPrivateMessage("private"))), "private,settled,")
+	// Member 0 is the payee, because a paying gateway orders reads at an unknown time after a rotation, and the load counts them.
+	ownAccount, otherAccount := payment.GenerateAccount(0, 4).ID, payment.GenerateAccount(1, 4).ID
+	incoming := strings.NewReplacer(ownAccount, otherAccount, otherAccount, ownAccount).Replace(formatPrivateMessage("private"))
+	requireContains(t, c.runCommand(1, "submit "+writeTemporaryFile(t, incoming)), "private,settled,")
 
 	// The running replica started with plain keys and without commands. Each rotation orders one handover.
 	appendKeyCommands(t, c.getPath(0), storeScript, loadScript)
@@ -89,6 +92,8 @@ func checkProtectedKeys(t *testing.T, storeScript, loadScript string) {
 		return nil
 	})
 	c.waitForVoters(0, 1, 2, 3)
+	transfer := payment.Transfer{ID: "embedded", Debtor: ownAccount, Creditor: otherAccount, Amount: 1}
+	requireOutcome(t, openPaymentClient(t, c.getPath(0)), transfer, payment.ReasonNone, false)
 	require.NoError(t, c.Stop(0))
 	search.requireNoPlainKey(c.getPath(0))
 
@@ -97,7 +102,7 @@ func checkProtectedKeys(t *testing.T, storeScript, loadScript string) {
 	standby := createGatewayDirectory(t, c.Cluster, 0)
 	appendKeyCommands(t, standby.path, storeScript, loadScript)
 	standby.start()
-	transfer := payment.Transfer{ID: "standby", Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(1, 4).ID, Amount: 1}
+	transfer.ID = "standby"
 	requireOutcome(t, openPaymentClient(t, standby.path), transfer, payment.ReasonNone, false)
 	standby.kill()
 	search.requireNoPlainKey(standby.path)
