@@ -1,5 +1,18 @@
 # Fault scenarios on real processes
 
+## Results on 078896ee
+
+82 scenarios ran once on tmpfs: those with 31 replicas on 16 cores, and the smaller ones on 5 or 6. 74 passed. **Eight failed, each only by view changes too many.** No run lost, reordered or repeated a request, or missed the 10 s of a rejoin.
+
+- `cut-1m` and `old-view-and-checkpoint` ran in the first two minutes, in which the host withheld about 30% of the CPU time that the machine asked for. Their p50 was over 0.5 s, and the leaders of `cut-1m` handed over. Neither was repeated. `cut-30s` passed later with no view change.
+- The other six have 31 replicas, and are listed under [R1304](bugs/r1304-saturated-cores.md).
+
+Not run: those of CI, which has its own runs; `accounts-30-million`, `clients-invalid`, `clients-never-read`, `cut-5m`, `cut-10m`, `cut-30m`, `disk-bit-flips`, `disk-old`, `liars-certificates`, `liars-corrupt-servers`, `liars-flood-at-peak`,
+`liars-lane-abuse`, `members-replace-all`, `members-rotate-keys`, `pause-5m`, `rejoin-20-of-100`, `rejoin-at-400000`, `rejoin-in-burst`, `restart-30-million`, `restart-at-peak`, `single-instruction-requests`, `split-2-3-2-10m`,
+`split-9-12-10-10m`, `upgrade-from-release` and `uplinks-slow-backfill`.
+
+10,000 simulator seeds from 7,000,000, all with Byzantine replicas, passed: 4,000 on this commit, and 6,000 after the fix of [R961](bugs/r961-lost-probe.md#minutes-of-loss).
+
 ## Two failures on e5ecd60
 
 On 14 cores beside the soak test, `sync-storm` failed with three view changes, and `rejoin-20-of-100` with a rejoin of 12.6 s. The latter saved only 11,000 payments a second before any fault.
