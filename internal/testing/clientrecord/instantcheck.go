@@ -122,7 +122,7 @@ func (c *instantChecker) checkPayments(payer, payee *BankRecord) {
 			balance -= amount
 		}
 		if isCredit {
-			c.checkCause(final, sent, isSent)
+			c.checkCause(final, payer, isSent)
 			c.checkDetails(sent, payer)
 			// A payment that ends without a reservation may be a cancellation, which only its payer can read.
 			if final.Reservation != (Position{}) {
@@ -141,8 +141,21 @@ func (c *instantChecker) checkDetails(sent InstantPayment, reader *BankRecord) {
 	}
 }
 
-// checkCause checks that a decision or the deadline has caused final.
-func (c *instantChecker) checkCause(final InstantOutcome, sent InstantPayment, isSent map[InstantDecision]bool) {
+// countEarlierReservations is an upper bound of those that the ledger held for payer at position. A decided one counts
+// until a gateway has added it to the outbox, which no response shows.
+func (c *instantChecker) countEarlierReservations(payer *BankRecord, position Position) (count int) {
+	for _, final := range c.history {
+		_, isOwn := payer.Payments[final.ID]
+		if isOwn && final.Reservation.hasPosition() && final.Reservation.isBefore(position) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkCause checks that a decision, the deadline or the limit of reservations has caused final.
+func (c *instantChecker) checkCause(final InstantOutcome, payer *BankRecord, isSent map[InstantDecision]bool) {
+	sent := payer.Payments[final.ID]
 	isLate, wasReserved := final.Time.After(sent.ExpiresAt), final.Reservation != Position{}
 	switch final.Reason {
 	case "", "rejected_by_payee":
@@ -151,6 +164,12 @@ func (c *instantChecker) checkCause(final InstantOutcome, sent InstantPayment, i
 		c.requireThat(PromiseDeadline, !isLate, "%+v is after the deadline %v", final, sent.ExpiresAt)
 	case "expired":
 		c.requireThat(PromiseDeadline, isLate || !wasReserved, "%+v is not after the deadline %v", final, sent.ExpiresAt)
+	case "reservation_limit":
+		// No run is large enough to reach the limit of a member with a replica.
+		const participantLimit = 256
+		count := c.countEarlierReservations(payer, final.Position)
+		mayBeAtLimit := c.HasParticipants && count >= participantLimit
+		c.requireThat(PromiseDecided, mayBeAtLimit && !wasReserved, "the payment has the outcome %+v after %d reservations", final, count)
 	default:
 		c.requireThat(PromiseDecided, final.Reason == reasonCancelled && !wasReserved, "the payment has the outcome %+v", final)
 	}
