@@ -30,3 +30,17 @@ and the p99 at the flood's onset was 362 and 766 ms with v0.4.0, and 745 and 971
 **Wrong guess.** Every start logs a `handover` of view 0, which has no leader. The runner does not count it, nor the views through which it pauses leaders until the planned one leads.
 
 **Test.** `TestPeerIsNotChargedForTimeWithoutACore` is expected to fail.
+
+## Further scenarios on 32 free cores
+
+Three runs each of e12f95f6, alternating with v0.4.0:
+
+| Scenario | This version | v0.4.0 |
+|---|---|---|
+| `liars-fetch-flood`: p99 under the flood, ms; all pass | 66, 52, 96 | 35, 40, 33 |
+| `sync-storm`: p99 in the storm, ms; all pass | 32, 30, 32 | 27, 24, 25 |
+| `uplinks-slow-state-downloads` | 3 pass | 3 pass |
+| `clients-flood`, with bursts only in this version | 3 pass | 3 fail for lack of a refusal |
+| `links-all-120-mbit`, which fails by one view change | 2 pass | 1 passes |
+
+So the seconds of waiting under the fetch flood came from the saturated cores, but that flood does cost this version more. Without a fault, the p99 of these direct requests is 20 to 22 ms, against 14 to 16.
