@@ -152,6 +152,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Evidence that late copies do not pay](client-record.md)
 - [An hour that stands for weeks](soak.md)
 - [Following the manual as a new user](newcomer-trial.md)
+- [The final check of v0.5.0](final-check.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent check of the first release](first-release-promise-check.md)
 - [Reading the caveats](caveats.md)
