@@ -105,3 +105,15 @@ These runs are not a part of the independent check. They repeat scenarios that [
 - The client record has no Byzantine replica, clock fault or power loss, and its data was on tmpfs.
 - No real S3 service, HSM or service manager was used, and the encryption was not reviewed.
 - The scripts for token limits, client certificates, a full audit disk and the governance key were not repeated on the frozen commit.
+
+## The soak hour and the seeds
+
+Both ran once on de7f2bef.
+
+**The soak hour fails** on five [trends](../docs/internals/soak.md#result), with no violation in 288,001,300 payments and 14.4 million retries. It did not have a machine of its own: the other 16 cores ran CI and the runs above,
+and the archive's disk filled after 33 minutes, until other files were deleted. The p99 of the first and sixth tenths was over 3 s. The run of v0.4.0, on other hardware, had failed on the p99 (41 to 226 ms) and the gateways' open files (39 to 72).
+Its replicas stayed at 343 to 363 MB and its outbox at 20 GB, against 531 MB and 29 GB here.
+
+**2 of 100,000 seeds fail** (8000000 to 8099999, `--liars always`, in two parts). In both, a correct replica suspects a correct leader on a healthy network; neither breaks agreement or loses a request.
+Seed 8010302 is [a variant of R1204](bugs/r1204-leader-fetches-a-lane-slowly.md), and 8069633 has not been examined. From the heal to convergence took at most 1.21 s. Until all replicas voted and all requests were saved,
+it took 3.6 s at p99 and 49 s at most (8076263), which is within the simulator's bound for that seed and was not examined either.
