@@ -29,7 +29,7 @@ const (
 	Version3 Version = 3
 	// Version4 changes only execution rules. Release v0.4.0 fixed them.
 	Version4 Version = 4
-	// Version5 adds cancellations and refusal records. It is not released, so its rules may change.
+	// Version5 adds cancellations and refusal records. Release v0.5.0 fixed its rules.
 	Version5 Version = 5
 )
 

@@ -9,7 +9,7 @@ import (
 )
 
 // next is the release to which an untagged commit leads.
-const next = "v0.5.0"
+const next = "v0.6.0"
 
 // pseudoVersionSuffix matches the commit's time and hash in the module version that "go build" gives an untagged commit.
 var pseudoVersionSuffix = regexp.MustCompile(`\d{14}-[0-9a-f]{12}(\+dirty)?$`)
