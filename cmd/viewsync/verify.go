@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -26,7 +27,8 @@ func newVerifyCommand() *cobra.Command {
 Execute every block again and compare the results and snapshots. Pruned blocks are read from
 DIR/archive; if that does not reach back to genesis, execution starts at the oldest snapshot.
 Only --restore-results changes anything, and no private key is read.
-The first defect ends the audit with exit code 1.`,
+The first defect ends the audit with exit code 1. A certified request without its client's signature
+also gives exit code 1, but only after all other blocks have been checked.`,
 		Example: `  viewsync verify --dir cluster/replica-0
   viewsync verify --dir cluster/replica-0 --archive-only --json`,
 		Args: cobra.NoArgs,
@@ -55,9 +57,11 @@ The first defect ends the audit with exit code 1.`,
 				return fmt.Errorf("verify %s: %w", path, err)
 			}
 			if isJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(report)
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				err = printAuditReport(command.OutOrStdout(), report)
 			}
-			return printAuditReport(command.OutOrStdout(), report)
+			return errors.Join(err, report.CheckClientSignatures())
 		},
 	}
 	addDirectoryFlag(command, &path, "replica directory")
@@ -91,7 +95,11 @@ func printAuditReport(output io.Writer, report *audit.Report) error {
 		return err
 	}
 	table := newTableWriter(output)
-	fmt.Fprintf(table, "Verified blocks %d to %d.\n", report.FirstSequence, report.LastSequence)
+	verb := "Verified"
+	if report.InvalidBatchCount > 0 {
+		verb = "Found invalid client signatures in"
+	}
+	fmt.Fprintf(table, "%s blocks %d to %d.\n", verb, report.FirstSequence, report.LastSequence)
 	fmt.Fprintf(table, "Last block hash\t%s\n", report.BlockHash)
 	fmt.Fprintf(table, "Commit certificates\t%d\n", report.CertificateCount)
 	fmt.Fprintf(table, "Blocks executed again\t%d\n", report.ExecutedBlockCount)

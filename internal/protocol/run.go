@@ -76,6 +76,16 @@ func (c *Committee) SignRequests(requests []*Request, signer signing.Signer) {
 // VerifyRequests checks that requests are whole runs, each signed by its key, which is not retired.
 func (c *Committee) VerifyRequests(requests []*Request) error { return c.verifyRequests(nil, requests) }
 
+// CheckRuns makes every check of VerifyRequests except that of the signatures' values.
+func (c *Committee) CheckRuns(requests []*Request) error {
+	for run := range ListRuns(requests) {
+		if err := c.checkRun(run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // verifyRequests verifies checks in the same call.
 func (c *Committee) verifyRequests(checks []signing.Check, requests []*Request) error {
 	for run := range ListRuns(requests) {

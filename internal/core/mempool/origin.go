@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"time"
 
 	"mirova.example/viewsync/internal/core/cadence"
@@ -96,11 +97,17 @@ func (o *Origin) queueRequest(request *protocol.Request) {
 }
 
 // AdmitRequests admits a prefix of whole runs of requests, whose signatures the caller has checked, and returns its length.
+// It counts and drops a run that is not valid in this epoch, such as one whose key was retired after that check.
 func (o *Origin) AdmitRequests(requests []*protocol.Request) (int, error) {
 	credit := cmp.Or(o.credit, idleCredit*o.timing.GetWindowFactor())
 	quota := min((credit+o.deliveredWeight)*3/2, o.timing.GetOwnLaneWeight())
 	admittedCount, isCongested := 0, o.isCongested()
 	for run := range protocol.ListRuns(requests) {
+		if o.identity.Committee.CheckRuns(run) != nil {
+			o.runtime.Mark("invalid_run_dropped")
+			admittedCount += len(run)
+			continue
+		}
 		isHeld, isCommitted := o.lanes.findDuplicates(run)
 		if isCommitted {
 			o.lanes.refundHoldTime(run)
@@ -176,6 +183,10 @@ func (o *Origin) measureNextBatch() (requestCount, weight int) {
 func (o *Origin) Advance() {
 	for len(o.queued) > 0 && o.lane.weight < o.timing.GetOwnLaneWeight()*3/2 {
 		count, weight := o.measureNextBatch()
+		if err := o.identity.Committee.CheckRuns(o.queued[:count]); err != nil {
+			o.runtime.FailInvariant(fmt.Errorf("peers would refuse the next batch of %d requests: %w", count, err))
+			return
+		}
 		if count < len(o.queued) {
 			o.sealBatch(count)
 			continue

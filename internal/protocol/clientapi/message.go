@@ -156,10 +156,14 @@ type Submit struct {
 
 func (*Submit) getType() messageType { return typeSubmit }
 
-// Code implements protocol.Codable.
+// Code implements protocol.Codable. A decoded Submit holds whole runs, so its signatures are valid or invalid
+// whichever other submissions are verified, dropped or ordered with it.
 func (s *Submit) Code(c *protocol.Codec) {
 	s.SubmitHeader.Code(c)
 	protocol.PointerList(c, &s.Requests, MaxSubmitRequests)
+	if c.IsDecoding() && len(s.Requests) > 0 && s.Requests[len(s.Requests)-1].OmitsSignature {
+		c.Fail("the last of %d requests of a submission has no signature", len(s.Requests))
+	}
 }
 
 func (s *Submit) getContentSize() (size int) {

@@ -113,7 +113,11 @@ func (r *Replica) OpenHistory(t testing.TB) archive.History {
 // StopAndVerify closes the log and audits the replica.
 func (r *Replica) StopAndVerify(t testing.TB) (*audit.Report, error) {
 	require.NoError(t, r.Log.Close())
-	return r.ToAudit().VerifyReplica(t.Context(), &Application{})
+	report, err := r.ToAudit().VerifyReplica(t.Context(), &Application{})
+	if err != nil {
+		return nil, err
+	}
+	return report, report.CheckClientSignatures()
 }
 
 // PutFile writes steps to objects as an archive file of formatVersion, without any check.

@@ -25,6 +25,8 @@ type entry struct {
 	certificateErr error
 	// committee is that of the block. It is set once the signatures are verified.
 	committee *protocol.Committee
+	// invalidBatches describes each batch that its origin has signed, but whose requests are not all signed by their clients.
+	invalidBatches []string
 }
 
 func newGenesisEntry() *entry { return &entry{block: &protocol.FullBlock{Block: &protocol.Block{}}} }
@@ -159,9 +161,15 @@ func (c *chainReader) verifySignatures(loaded *entry) error {
 		return fmt.Errorf("header of block %d: %w", header.Sequence, err)
 	}
 	for index, batch := range loaded.block.Batches {
-		if err := committee.VerifyBatch(batch); err != nil {
+		batchErr := committee.VerifyBatch(batch)
+		if batchErr == nil {
+			continue
+		}
+		if err := committee.VerifyOriginSignature(batch); err != nil {
 			return fmt.Errorf("batch %d of block %d: %w", index, header.Sequence, err)
 		}
+		description := fmt.Sprintf("batch %d of block %d, from origin %d: %v", index, header.Sequence, batch.Origin, batchErr)
+		loaded.invalidBatches = append(loaded.invalidBatches, description)
 	}
 	loaded.committee = committee
 	return nil

@@ -31,3 +31,13 @@ func TestAuditRejectsARequestThatItsRunDoesNotCover(t *testing.T) {
 	_, err := chain.StartReplica(t, chain.Steps).StopAndVerify(t)
 	require.ErrorContains(t, err, "invalid signature")
 }
+
+func TestAuditChecksTheBlocksAfterACertifiedRequestWithoutASignature(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	chain.AppendBlock(chain.NewRun(1, 3)[:2]...)
+	chain.AppendBlock(chain.NewRun(1, 2)...)
+	report, err := chain.StartReplica(t, chain.Steps).StopAndVerify(t)
+	require.ErrorContains(t, err, "the last request has no signature")
+	require.Equal(t, report.InvalidBatchCount, 1)
+	require.Equal(t, report.ExecutedBlockCount, uint64(len(chain.Steps)))
+}

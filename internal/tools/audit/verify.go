@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/core/commit"
@@ -83,11 +84,33 @@ type Report struct {
 	// RestoreResults counts the blocks whose results it stored, and those that still have none.
 	RestoredResultCount uint64 `json:"restored_results,omitempty"`
 	MissingResultCount  uint64 `json:"missing_results,omitempty"`
+	// InvalidBatchCount counts the certified batches with a request that its client has not signed. The cluster has
+	// executed them, so the audit continues. InvalidBatches describes the first maxListedBatchCount.
+	InvalidBatchCount int      `json:"invalid_batch_count,omitempty"`
+	InvalidBatches    []string `json:"invalid_batches,omitempty"`
+}
+
+const maxListedBatchCount = 100
+
+// CheckClientSignatures returns an error if the audited blocks hold a request that its client has not signed.
+func (r *Report) CheckClientSignatures() error {
+	if r.InvalidBatchCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("blocks %d to %d have no other defect, but a request lacks its client's signature in %d of their batches:\n%s",
+		r.FirstSequence, r.LastSequence, r.InvalidBatchCount, strings.Join(r.InvalidBatches, "\n"))
+}
+
+func (r *Report) recordInvalidBatches(descriptions []string) {
+	r.InvalidBatchCount += len(descriptions)
+	r.InvalidBatches = append(r.InvalidBatches, descriptions...)
+	r.InvalidBatches = r.InvalidBatches[:min(r.InvalidBatchCount, maxListedBatchCount)]
 }
 
 // VerifyReplica audits a stopped replica and changes nothing. It checks every signature and both hash
 // chains, executes the blocks on app and compares the results and snapshots. Pruned blocks come from
-// the archive. If that does not reach back to genesis, execution starts at the oldest snapshot.
+// the archive. If that does not reach back to genesis, execution starts at the oldest snapshot. An invalid
+// client signature is no error here; see Report.CheckClientSignatures.
 func (r *Replica) VerifyReplica(ctx context.Context, app application.Application) (*Report, error) {
 	lock, err := r.Store.Lock()
 	if errors.Is(err, storage.ErrLocked) {
@@ -263,6 +286,7 @@ func (v *verification) verifyEntry(next *entry) error {
 	if v.chain.isCertified(next) {
 		v.lastCertified = sequence
 	}
+	v.report.recordInvalidBatches(next.invalidBatches)
 	if next.certificate != nil {
 		v.report.CertificateCount++
 	} else if errors.Is(next.certificateErr, storage.ErrDamaged) {
