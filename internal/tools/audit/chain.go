@@ -168,7 +168,7 @@ func (c *chainReader) verifySignatures(loaded *entry) error {
 		if err := committee.VerifyOriginSignature(batch); err != nil {
 			return fmt.Errorf("batch %d of block %d: %w", index, header.Sequence, err)
 		}
-		description := fmt.Sprintf("batch %d of block %d, from origin %d: %v", index, header.Sequence, batch.Origin, batchErr)
+		description := fmt.Sprintf("batch %d of block %d: %v (origin %d)", index, header.Sequence, batchErr, batch.Origin)
 		loaded.invalidBatches = append(loaded.invalidBatches, description)
 	}
 	loaded.committee = committee
