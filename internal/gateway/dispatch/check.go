@@ -114,8 +114,9 @@ func (t *Term) ReserveBatch(ctx context.Context, rows []Row, attempt *Attempt) (
 	}
 	histories, err := t.config.Reads.readHistoriesWithContext(ctx, t.config.Outbox, listRows(placeholders))
 	if err != nil {
+		err = t.handleReadError(err)
 		t.queue.withdrawGroup(added, err)
-		return nil, t.handleReadError(err)
+		return nil, err
 	}
 	if stale := t.checkOperations(added, histories); stale != nil {
 		t.queue.withdrawGroup(added, stale)

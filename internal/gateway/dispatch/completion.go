@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
@@ -72,38 +74,55 @@ func (c *completer) takeReplied() []*sentRequest {
 	return c.replied
 }
 
-// completeRequests records and resolves requests in one commit, up to the first that has failed.
+// completeRequests records and resolves requests in one commit, up to the first that has failed. A failure ends the term.
 func (c *completer) completeRequests(requests []*sentRequest) (failure error) {
 	clear(c.records)
 	c.records = c.records[:0]
+	// decided holds the operations whose outcomes are true in spite of failure.
+	var decided []*operation
 	for index, request := range requests {
 		recordCount := len(c.records)
-		failure = c.applyReply(request)
+		decided, failure = c.applyReply(request)
 		if failure != nil {
 			requests = requests[:index]
 			c.records = c.records[:recordCount]
 			break
 		}
 	}
-	if err := reconcile.CommitRecords(c.config.Outbox, c.records); err != nil {
-		// The outcomes are still true. Their reservations stay, so that no lookup of this term reports them absent.
+	failure = cmp.Or(reconcile.CommitRecords(c.config.Outbox, c.records), failure)
+	if failure != nil {
+		decided = slices.Clone(decided)
 		for _, request := range requests {
-			c.queue.finishOperations(request.operations)
+			decided = append(decided, request.operations...)
 		}
-		return err
+		c.endWithOutcomes(failure, decided)
+		return failure
 	}
 	for _, request := range requests {
 		c.completed <- request
 		c.queue.resolveOperations(request.operations)
 	}
-	return failure
+	return nil
 }
 
-// applyReply sets the record of each operation of request, and appends those that the outbox needs to c.records.
-func (c *completer) applyReply(request *sentRequest) error {
+// endWithOutcomes ends the term, and then publishes the outcomes of decided, whose records the outbox may lack. In the other
+// order, a request that follows such an outcome could be checked against that outbox and signed. The reservations stay, so
+// that no lookup reports the payments absent. The mutex lets a request that sees the end also see its outcomes.
+func (c *completer) endWithOutcomes(cause error, decided []*operation) {
+	c.queue.mutex.Lock()
+	defer c.queue.mutex.Unlock()
+	c.end(cause)
+	for _, current := range decided {
+		c.queue.finishOperation(current)
+	}
+}
+
+// applyReply sets the record of each operation of request, and appends those that the outbox needs to c.records. With an
+// error, it returns the operations that have outcomes nevertheless.
+func (c *completer) applyReply(request *sentRequest) (decided []*operation, _ error) {
 	reply, err := request.call.GetResult()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	blockTime := reply.Time.UnixNano()
 	for offset, current := range request.operations {
@@ -111,17 +130,17 @@ func (c *completer) applyReply(request *sentRequest) error {
 			Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + offset), Time: blockTime,
 			Instruction: request.instructions[offset], Result: reply.Results[offset],
 		}
-		if err := c.applyResult(current); err != nil {
-			if errors.Is(err, ErrMisaddressed) {
-				// These outcomes are true. Their reservations stay, since the outbox gets no part of the request.
-				c.queue.finishOperations(request.operations[:offset])
-			}
-			return err
+		err := c.applyResult(current)
+		if errors.Is(err, ErrMisaddressed) {
+			return request.operations[:offset], err
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 	c.latestSequence.Store(reply.Sequence)
 	c.sampleBlockTime(reply.Time, request.operations)
-	return nil
+	return nil, nil
 }
 
 // applyResult returns an error unless the record of executed has the result of the paying session.

@@ -3,9 +3,8 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/protocol"
@@ -26,8 +25,14 @@ const (
 // ErrSuperseded is the result of Run after another gateway's claim.
 var ErrSuperseded = errors.New("another gateway has claimed the paying session")
 
+// pendingCall is a *client.Call.
+type pendingCall interface {
+	Done() <-chan struct{}
+	GetResult() (client.Result, error)
+}
+
 type sentRequest struct {
-	call       *client.Call
+	call       pendingCall
 	operations []*operation
 	// instructions holds what was signed for each of operations.
 	instructions [][]byte
@@ -54,12 +59,12 @@ func (t *Term) Run(session *client.Session, changes <-chan struct{}) error {
 	t.queue.maxRequestSize = session.GetMaxRequestSize()
 	sent := make(chan *sentRequest, maxRequestsInFlight)
 	completed := make(chan *sentRequest, maxRequestsInFlight)
-	stages, ctx := errgroup.WithContext(t.lifetime)
-	stages.Go(func() error { return (&completer{Term: t, sent: sent, completed: completed}).run(ctx) })
-	stages.Go(func() error {
-		return (&dispatcher{Term: t, changes: changes, sent: sent, completed: completed}).run(ctx)
-	})
-	return stages.Wait()
+	// The first stage that fails ends the term at once, since the other may be waiting for the disk.
+	var completion sync.WaitGroup
+	completion.Go(func() { t.end((&completer{Term: t, sent: sent, completed: completed}).run(t.lifetime)) })
+	t.end((&dispatcher{Term: t, changes: changes, sent: sent, completed: completed}).run(t.lifetime))
+	completion.Wait()
+	return context.Cause(t.lifetime)
 }
 
 // GetNextSendTime returns the earliest time at which the term signs a partly filled request.
@@ -136,6 +141,10 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	}
 	if err := d.writeAuditEntries(groups); err != nil {
 		return false, err
+	}
+	// The operations were checked against an outbox that is complete only while the term lasts.
+	if d.lifetime.Err() != nil {
+		return false, context.Cause(d.lifetime)
 	}
 	calls, err := d.session.Load().TrySendAll(requests)
 	for index, call := range calls {

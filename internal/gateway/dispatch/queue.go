@@ -333,15 +333,6 @@ func (q *queue) finishOperation(finished *operation) {
 	}
 }
 
-// finishOperations publishes the outcomes of operations, and keeps their reservations.
-func (q *queue) finishOperations(operations []*operation) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, current := range operations {
-		q.finishOperation(current)
-	}
-}
-
 // getUnfinishedSignal returns the signal of the last of operations that is neither nil nor finished, or nil if there is none.
 func (q *queue) getUnfinishedSignal(operations []*operation) <-chan struct{} {
 	q.mutex.Lock()

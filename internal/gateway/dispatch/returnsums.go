@@ -125,15 +125,12 @@ func (t *Term) loadSums(ctx context.Context, originals []*returnedPayment) error
 	go func() {
 		defer table.readers.Release(1)
 		sums, err := t.config.Outbox.SumReturns(t.lifetime, keys)
+		err = t.handleReadError(err)
 		for index, original := range originals {
 			if err == nil {
 				table.setSum(original, sums[index].Amount, sums[index].RecordCount)
 			}
 			table.releasePayment(original)
-		}
-		if err != nil {
-			t.end(err)
-			err = ErrTermEnded
 		}
 		result <- err
 	}()

@@ -205,7 +205,8 @@ func (t *Term) waitForOperations(ctx context.Context, operations []*operation) e
 		if signal == nil {
 			return nil
 		}
-		if err := t.waitForSignal(ctx, signal); err != nil {
+		// The end of the term directly precedes its last outcomes.
+		if err := t.waitForSignal(ctx, signal); err != nil && t.queue.getUnfinishedSignal(operations) != nil {
 			return err
 		}
 	}

@@ -178,13 +178,19 @@ func (t *Term) GetLongestWait() time.Duration {
 	return max(t.replyWait.GetElapsed(), t.outboxWait.GetElapsed(), t.auditWait.GetElapsed(), t.config.Reads.GetLongestWait())
 }
 
-// handleReadError ends the term if a read of the outbox has failed, and returns the error for the request.
+// handleReadError follows a read of the outbox, and returns the error for the request. A failed read ends the term. A read
+// that finishes after the term proves no absence, because the outbox may have lost records since.
 func (t *Term) handleReadError(err error) error {
-	if err == nil || errors.Is(err, ErrReadUnfinished) {
+	if errors.Is(err, ErrReadUnfinished) {
 		return err
 	}
-	t.end(err)
-	return ErrTermEnded
+	if err != nil {
+		t.end(err)
+	}
+	if t.lifetime.Err() != nil {
+		return ErrTermEnded
+	}
+	return nil
 }
 
 // orderFirst executes instructions ahead of the queue. None of them may be a payment.
