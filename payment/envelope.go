@@ -125,8 +125,8 @@ func (fields *Fields) AppendPlaintext(buffer []byte) []byte {
 func (fields *Fields) SetPlaintext(plaintext []byte) {
 	text, digest, hasDigest := bytes.Cut(bytes.TrimRight(plaintext, "\x00"), []byte{returnDigestNumber})
 	isDigestValid := !hasDigest || fields.Purpose == PurposeReturn && paymentIDRule.accepts(digest, false)
-	text, creditor, isCreditorValid := cutHiddenAccount(text, creditorIBANNumber, fields.Creditor, fields.Envelope.HidesCreditor)
-	text, debtor, isDebtorValid := cutHiddenAccount(text, debtorIBANNumber, fields.Account, fields.Envelope.HidesDebtor)
+	text, creditor, isCreditorValid := fields.cutHiddenAccount(text, creditorIBANNumber, fields.Creditor, fields.Envelope.HidesCreditor)
+	text, debtor, isDebtorValid := fields.cutHiddenAccount(text, debtorIBANNumber, fields.Account, fields.Envelope.HidesDebtor)
 	if len(plaintext) == 0 || !isDigestValid || !isCreditorValid || !isDebtorValid || !fields.decodeDetails(text) {
 		fields.Reference = nil
 		fields.details = nil

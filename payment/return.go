@@ -42,6 +42,11 @@ func (r *Return) NewTransfer(original *SettledPayment) Transfer {
 	return transfer
 }
 
+// GetBankCodeAccounts marks the accounts of NewTransfer that are bank codes.
+func (r *Return) GetBankCodeAccounts(original *SettledPayment) BankCodeAccounts {
+	return BankCodeAccounts{Debtor: r.Debtor == "" && original.BankCodes.Creditor, Creditor: original.BankCodes.Debtor}
+}
+
 // NewVersion2Transfer is NewTransfer for protocol version 2, whose ledger enforces the time limit only if the
 // transfer has the date on which original executed. Its ID therefore expires.
 func (r *Return) NewVersion2Transfer(original *SettledPayment) Transfer {

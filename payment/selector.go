@@ -18,10 +18,11 @@ type SettledPayment struct {
 	Day Date
 	// Sealed is the instruction while Transfer lacks the fields of its envelope.
 	Sealed string
+	// BankCodes marks the accounts of Transfer whose IBANs OpenEnvelope could not read.
+	BankCodes BankCodeAccounts
 }
 
-// OpenEnvelope completes Transfer if opener has a key of its envelope. An IBAN that stays hidden becomes the one with its bank
-// code and otherwise zeros, so that a return reaches the same settlement account.
+// OpenEnvelope completes Transfer if opener has a key of its envelope. An account whose IBAN stays hidden is its bank code.
 func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 	if p.Sealed == "" {
 		return nil
@@ -32,19 +33,19 @@ func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 		return err
 	}
 	p.Transfer = instruction.CopyTransfer()
-	if instruction.Envelope.HidesDebtor {
-		p.Transfer.Debtor = newPlaceholderIBAN(p.Transfer.Debtor)
-	}
-	if instruction.Envelope.HidesCreditor {
-		p.Transfer.Creditor = newPlaceholderIBAN(p.Transfer.Creditor)
-	}
+	p.BankCodes = BankCodeAccounts{Debtor: instruction.Envelope.HidesDebtor, Creditor: instruction.Envelope.HidesCreditor}
 	p.Sealed = ""
 	return nil
 }
 
-// IsPlaceholderOf reports whether id is what OpenEnvelope gives in place of a hidden iban.
-func IsPlaceholderOf(id, iban string) bool {
-	return IsValidIBAN(iban) && id == newPlaceholderIBAN(GetBankCode(iban))
+// IsPlaceholderOf reports whether id is what a saved return has in place of account, an IBAN or its bank code, if its
+// gateway could not read that IBAN. That is the bank code or, from release v0.5.0, the IBAN with zeros after it.
+func IsPlaceholderOf(id, account string) bool {
+	bankCode := account
+	if IsValidIBAN(account) {
+		bankCode = GetBankCode(account)
+	}
+	return IsValidBankCode(bankCode) && (id == bankCode || id == newPlaceholderIBAN(bankCode))
 }
 
 // Selector names a payment that a member received, by its position or by any of its identifiers. Every field

@@ -47,8 +47,13 @@ func cutBankCode(data []byte) (code []byte, size int) {
 	return code, 2 + len(code)
 }
 
-// HideAccounts makes AppendEnvelopeHeader write the bank code in place of each selected account, which must be a valid
-// IBAN, and AppendPlaintext write that IBAN.
+// BankCodeAccounts marks each account of a transfer that is the bank code of an unknown IBAN, and no account's ID.
+type BankCodeAccounts struct {
+	Debtor, Creditor bool
+}
+
+// HideAccounts makes AppendEnvelopeHeader write the bank code in place of each selected account, and AppendPlaintext write
+// its IBAN. A selected account must be a valid IBAN or, in a return, a bank code, for which the plaintext has no IBAN.
 func (fields *Fields) HideAccounts(hidesDebtor, hidesCreditor bool) {
 	fields.hidesDebtor = hidesDebtor
 	fields.hidesCreditor = hidesCreditor
@@ -61,6 +66,9 @@ func (fields *Fields) HideAccounts(hidesDebtor, hidesCreditor bool) {
 func appendCompactAccount(buffer, id []byte, isHidden bool) []byte {
 	if !isHidden {
 		return appendPackedAccount(buffer, id)
+	}
+	if IsValidBankCode(string(id)) {
+		return append(append(buffer, formBankCode, byte(len(id))), id...)
 	}
 	sizeOffset := len(buffer) + 1
 	buffer = AppendBankCode(append(buffer, formBankCode, 0), string(id))
@@ -79,21 +87,25 @@ func cutCompactAccount(data []byte, buffer *identifierBuffer) (text []byte, size
 }
 
 func (fields *Fields) appendHiddenAccounts(buffer []byte) []byte {
-	if fields.hidesDebtor {
+	if fields.hidesDebtor && !IsValidBankCode(string(fields.Account)) {
 		buffer = append(append(buffer, debtorIBANNumber), fields.Account...)
 	}
-	if fields.hidesCreditor {
+	if fields.hidesCreditor && !IsValidBankCode(string(fields.Creditor)) {
 		buffer = append(append(buffer, creditorIBANNumber), fields.Creditor...)
 	}
 	return buffer
 }
 
-// cutHiddenAccount returns the IBAN with which plaintext ends if account is a bank code, and otherwise account.
-func cutHiddenAccount(plaintext []byte, number byte, account []byte, isBankCode bool) (rest, id []byte, isValid bool) {
+// cutHiddenAccount returns the IBAN with which plaintext ends if account is a bank code, and otherwise account. Only a
+// return may omit that IBAN.
+func (fields *Fields) cutHiddenAccount(plaintext []byte, number byte, account []byte, isBankCode bool) (rest, id []byte, isValid bool) {
 	if !isBankCode {
 		return plaintext, account, true
 	}
-	rest, id, _ = bytes.Cut(plaintext, []byte{number})
+	rest, id, hasIBAN := bytes.Cut(plaintext, []byte{number})
+	if !hasIBAN {
+		return plaintext, account, fields.Purpose == PurposeReturn
+	}
 	return rest, id, IsValidIBAN(string(id)) && GetBankCode(string(id)) == string(account)
 }
 

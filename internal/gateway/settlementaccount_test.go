@@ -139,7 +139,7 @@ func TestPaymentWithUnreadableIBANsCanBeReturned(t *testing.T) {
 
 	returned := api.Payment{ID: "r", Amount: "1", Purpose: "return", Original: &api.Original{ID: "damaged"}}
 	payee.requireOutcomes("settled repeated", returned, returned)
-	require.Equal(t, describeParties(payee.listPayments()), "damaged DE37040044 GBNWBK settled, r GB20NWBK00000000000000 DE68370400440000000000 settled")
+	require.Equal(t, describeParties(payee.listPayments()), "damaged DE37040044 GBNWBK settled, r GBNWBK DE37040044 settled")
 	require.Equal(t, payee.getBalance(getAccountID(1)), "10000000.00")
 }
 

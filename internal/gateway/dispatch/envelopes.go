@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
@@ -16,18 +17,18 @@ var ErrMisaddressed = errors.New("a creditor has another owner than the gateway 
 
 // Sealer turns the transfers of rows into those that are signed. It is safe for concurrent use.
 type Sealer interface {
-	// SealTransfers replaces each element of transfers, from payment.CompactVersion on. It may wait for replicas.
-	SealTransfers(ctx context.Context, transfers [][]byte) error
+	// SealTransfers replaces Data of each of transfers, from payment.CompactVersion on. It may wait for replicas.
+	SealTransfers(ctx context.Context, transfers []sealing.Transfer) error
 	// InvalidateOwners follows a result of payment.ReasonWrongEnvelopeKey in the block at sequence.
 	InvalidateOwners(sequence protocol.Sequence)
 }
 
 // sealOperations sets sealed of each transfer that may execute.
 func (t *Term) sealOperations(operations []*operation) error {
-	transfers := make([][]byte, 0, len(operations))
+	transfers := make([]sealing.Transfer, 0, len(operations))
 	for _, current := range operations {
 		if current.needsSealing() {
-			transfers = append(transfers, current.data)
+			transfers = append(transfers, sealing.Transfer{Data: current.data, BankCodes: current.bankCodes})
 		}
 	}
 	if len(transfers) == 0 {
@@ -41,7 +42,7 @@ func (t *Term) sealOperations(operations []*operation) error {
 	}
 	for _, current := range operations {
 		if current.needsSealing() {
-			current.sealed = transfers[0]
+			current.sealed = transfers[0].Data
 			transfers = transfers[1:]
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -48,4 +49,4 @@ func TestStaleIndependentRowIsNotQueued(t *testing.T) {
 // version4Sealer leaves each transfer as it is.
 type version4Sealer struct{ Sealer }
 
-func (version4Sealer) SealTransfers(context.Context, [][]byte) error { return nil }
+func (version4Sealer) SealTransfers(context.Context, []sealing.Transfer) error { return nil }

@@ -71,6 +71,8 @@ type Row struct {
 	// publicDigest is payment.Return.GetPublicDigest. A return from a standby of v0.4.0 has returnDigest instead.
 	publicDigest string
 	returnTerms  *returnTerms
+	// bankCodes marks the accounts of a return whose IBANs the gateway could not read in its original.
+	bankCodes payment.BankCodeAccounts
 	// NumberRows sets number, which counts from 1, and hasSuccessor.
 	number       int32
 	hasSuccessor bool
@@ -114,6 +116,7 @@ func NewResolvedReturn(request *payment.Return, original *payment.SettledPayment
 	instruction, _ := payment.AppendTransfer(nil, request.NewTransfer(original)) // Both the return and its original are valid.
 	row := NewRow(instruction)
 	row.publicDigest = request.GetPublicDigest()
+	row.bankCodes = request.GetBankCodeAccounts(original)
 	return row
 }
 

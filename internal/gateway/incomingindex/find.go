@@ -153,9 +153,12 @@ func (x *Index) SubtractReturns(ctx context.Context, originals []*payment.Settle
 	}
 	sums := make([]int64, len(keys))
 	err := x.visitRecords(ctx, keys, x.retirement, func(index int, returned *payment.SettledPayment) bool {
-		// A member that signs without a gateway can link any transfer to any position.
-		if original := &byKey[keys[index]][0].Transfer; returned.Transfer.Creditor == original.Debtor {
-			sums[index] += min(returned.Transfer.Amount, original.Amount-sums[index])
+		// A member that signs without a gateway can link any transfer to any position. The ledger has checked that the
+		// named member owns the creditor. Accounts are not compared, because either envelope may hide its IBANs.
+		original := byKey[keys[index]][0]
+		namesPayer := returned.Transfer.HasCreditorMember && returned.Transfer.CreditorMember == original.Member
+		if namesPayer || returned.CreditorMember == original.Member {
+			sums[index] += min(returned.Transfer.Amount, original.Transfer.Amount-sums[index])
 		}
 		return false
 	})

@@ -58,14 +58,21 @@ func New(config Config) *Sealer {
 
 var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
 
-// SealTransfers replaces each of transfers, which are encoded transfers or cancellations without an envelope, unless the
-// cluster has not reached payment.CompactVersion. It waits for the replicas if it does not know the owner of an account.
-func (s *Sealer) SealTransfers(ctx context.Context, transfers [][]byte) error {
+// Transfer is an encoded transfer or cancellation.
+type Transfer struct {
+	Data []byte
+	// BankCodes marks the accounts in Data that the ledger must get as bank codes.
+	BankCodes payment.BankCodeAccounts
+}
+
+// SealTransfers replaces Data of each of transfers, which have no envelope, unless the cluster has not reached
+// payment.CompactVersion. It waits for the replicas if it does not know the owner of an account.
+func (s *Sealer) SealTransfers(ctx context.Context, transfers []Transfer) error {
 	const typicalGrowth = 48
 	size := 0
-	unsealed := make([]*[]byte, len(transfers))
-	for index, data := range transfers {
-		size += len(data) + typicalGrowth
+	unsealed := make([]*Transfer, len(transfers))
+	for index := range transfers {
+		size += len(transfers[index].Data) + typicalGrowth
 		unsealed[index] = &transfers[index]
 	}
 	run := sealingRun{Sealer: s, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
@@ -112,18 +119,18 @@ type sealingRun struct {
 }
 
 // sealForKnownOwners returns the elements of transfers that it has not replaced, in the same memory.
-func (r *sealingRun) sealForKnownOwners(transfers []*[]byte) (unsealed []*[]byte, err error) {
+func (r *sealingRun) sealForKnownOwners(transfers []*Transfer) (unsealed []*Transfer, err error) {
 	unsealed = transfers[:0]
-	for _, data := range transfers {
-		r.decodeTransfer(*data)
+	for _, transfer := range transfers {
+		r.decodeTransfer(transfer)
 		isUndecided := !r.isTableCurrent && (r.isUndecided(r.instruction.Account) || r.isUndecided(r.instruction.Creditor))
 		r.hasUndecidedAccount = r.hasUndecidedAccount || isUndecided
 		recipient, isKnown := r.findRecipient()
 		if isUndecided || !isKnown {
-			unsealed = append(unsealed, data)
+			unsealed = append(unsealed, transfer)
 			continue
 		}
-		*data, err = r.encodeTransfer(recipient)
+		transfer.Data, err = r.encodeTransfer(recipient)
 		if err != nil {
 			return nil, err
 		}
@@ -136,14 +143,17 @@ func (r *sealingRun) isUndecided(account []byte) bool {
 }
 
 // decodeTransfer also moves the IBANs behind settlement accounts into the envelope.
-func (r *sealingRun) decodeTransfer(data []byte) {
+func (r *sealingRun) decodeTransfer(encoded *Transfer) {
 	transfer := r.instruction
-	_ = transfer.Decode(data) // The gateway has encoded it.
+	_ = transfer.Decode(encoded.Data) // The gateway has encoded it.
 	r.creditorCode, r.hasCreditorCode = r.table.findBankCode(transfer.Creditor)
+	hidesDebtor, hidesCreditor := encoded.BankCodes.Debtor, encoded.BankCodes.Creditor
 	if r.table.hasMappedCodes && !transfer.Purpose.IsLiquidity() {
 		debtorCode, _ := r.table.findBankCode(transfer.Account)
-		transfer.HideAccounts(debtorCode.IsMapped, r.creditorCode.IsMapped)
+		hidesDebtor = hidesDebtor || debtorCode.IsMapped
+		hidesCreditor = hidesCreditor || r.creditorCode.IsMapped
 	}
+	transfer.HideAccounts(hidesDebtor, hidesCreditor)
 }
 
 // findRecipient returns the member that may read the envelope of the decoded transfer beside the payer.
@@ -182,10 +192,10 @@ func (r *sealingRun) encodeTransfer(recipient int) (_ []byte, err error) {
 	return slices.Clip(r.buffer[start:]), err
 }
 
-func (r *sealingRun) sealForQueriedOwners(ctx context.Context, transfers []*[]byte) error {
+func (r *sealingRun) sealForQueriedOwners(ctx context.Context, transfers []*Transfer) error {
 	creditors := make([]string, len(transfers))
-	for index, data := range transfers {
-		r.decodeTransfer(*data)
+	for index, transfer := range transfers {
+		r.decodeTransfer(transfer)
 		creditors[index] = string(r.instruction.Creditor)
 	}
 	owners, err := r.queryOwners(ctx, creditors)
@@ -193,9 +203,9 @@ func (r *sealingRun) sealForQueriedOwners(ctx context.Context, transfers []*[]by
 		return err
 	}
 	r.table.addAccounts(creditors, owners)
-	for index, data := range transfers {
-		r.decodeTransfer(*data)
-		*data, err = r.encodeTransfer(int(owners[index]))
+	for index, transfer := range transfers {
+		r.decodeTransfer(transfer)
+		transfer.Data, err = r.encodeTransfer(int(owners[index]))
 		if err != nil {
 			return err
 		}
