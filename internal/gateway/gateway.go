@@ -35,6 +35,7 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/health"
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 // stopTimeout bounds the wait for a disk that does not answer. The outbox needs no clean shutdown.
@@ -224,7 +225,7 @@ func (g *Gateway) maintainStatementIndex(ctx context.Context) {
 // Run serves until ctx ends. Requests that are waiting then get "outcome unknown".
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.client.Close()
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(recovery.WithLogger(ctx, g.logger))
 	group.Go(func() error { return g.elector.Run(ctx) })
 	group.Go(func() error {
 		select {

@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 // parseParameters returns the query parameters of request. It refuses every input that the endpoint would not
@@ -112,6 +113,9 @@ func newInvalidError(cause error) error {
 
 // writeError reports any error but an *api.Error as a temporary failure.
 func writeError(writer http.ResponseWriter, err error) {
+	if errors.Is(err, recovery.ErrPanic) {
+		err = newOutcomeUnknownError(err)
+	}
 	failure, ok := errors.AsType[*api.Error](err)
 	if !ok {
 		failure = &api.Error{HTTPStatus: http.StatusServiceUnavailable, Code: api.CodeUnavailable, Message: err.Error()}

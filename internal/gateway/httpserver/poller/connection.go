@@ -126,6 +126,15 @@ func (c *connection) releaseRequest(message []byte) {
 	}
 }
 
+// abort closes the connection after a panic.
+func (c *connection) abort() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.close()
+	}
+}
+
 func (c *connection) applyTimeouts(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

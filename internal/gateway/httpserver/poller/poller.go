@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -38,7 +39,8 @@ type Config struct {
 	GetNextReadTime func() time.Time
 	// WaitForProcessor separates the ticks of a poller that has a backlog. It fails only after ctx has ended.
 	WaitForProcessor func(ctx context.Context) error
-	// ServeGroup runs on a goroutine of its own. It must call Respond or Release once for each request, soon after ctx ends.
+	// ServeGroup runs on a goroutine of its own. It must call Respond or Release once for each request before it
+	// returns, and return soon after ctx ends.
 	ServeGroup func(ctx context.Context, group *Group)
 }
 
@@ -79,9 +81,9 @@ func (p *Poller) Run(ctx context.Context) {
 	var previousTickTime time.Time
 	for ctx.Err() == nil {
 		tickTime := time.Now()
-		readyCount := p.readConnections(reader, tickTime)
+		readyCount := p.readConnections(ctx, reader, tickTime)
 		for _, group := range reader.groups {
-			tasks.Go(func() { p.config.ServeGroup(ctx, group) })
+			tasks.Go(func() { p.serveGroup(ctx, group) })
 		}
 		clear(reader.groups)
 		p.waitForTick(ctx, readyCount, tickTime.Sub(previousTickTime))
@@ -92,14 +94,26 @@ func (p *Poller) Run(ctx context.Context) {
 	p.ready.close()
 }
 
-func (p *Poller) readConnections(reader *requestReader, now time.Time) (readyCount int) {
+// serveGroup treats a panic as net/http does: it closes the connection of each request that has no response.
+func (p *Poller) serveGroup(ctx context.Context, group *Group) {
+	_ = recovery.Run(ctx, func() { p.config.ServeGroup(ctx, group) }) // It logs the cause.
+	for index := range group.Requests {
+		group.Requests[index].abort()
+	}
+}
+
+func (p *Poller) readConnections(ctx context.Context, reader *requestReader, now time.Time) (readyCount int) {
 	descriptors := p.ready.listReady()
 	for index, descriptor := range descriptors {
 		p.mutex.Lock()
 		current := p.watched[descriptor]
 		p.mutex.Unlock()
-		if current != nil {
-			current.handleInput(reader, p.ready.hasPeerClosed(index), now)
+		if current == nil {
+			continue
+		}
+		err := recovery.Run(ctx, func() { current.handleInput(reader, p.ready.hasPeerClosed(index), now) })
+		if err != nil {
+			current.abort()
 		}
 	}
 	return len(descriptors)

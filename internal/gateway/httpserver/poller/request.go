@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -27,19 +28,33 @@ type Request struct {
 	// message is the request as it was received.
 	message    []byte
 	connection *connection
+	// hasEnded is set by the first of Respond, Release and abort. The connection may then have a later request.
+	hasEnded atomic.Bool
 }
 
 // GetRemoteAddress returns the equivalent of http.Request.RemoteAddr.
 func (r *Request) GetRemoteAddress() string { return r.connection.remoteAddress }
 
 // Release lets the http.Server serve the request, unless its caller has gone.
-func (r *Request) Release() { r.connection.releaseRequest(r.message) }
+func (r *Request) Release() {
+	if !r.hasEnded.Swap(true) {
+		r.connection.releaseRequest(r.message)
+	}
+}
+
+func (r *Request) abort() {
+	if !r.hasEnded.Swap(true) {
+		r.connection.abort()
+	}
+}
 
 // Respond sends a response without blocking. It keeps no reference to body.
 func (r *Request) Respond(header *ResponseHeader, body []byte) {
 	header.fields.SetContentLength(len(body))
 	header.message = append(header.fields.AppendBytes(header.message[:0]), body...)
-	r.connection.writeResponse(header.message, header.fields.ConnectionClose())
+	if !r.hasEnded.Swap(true) {
+		r.connection.writeResponse(header.message, header.fields.ConnectionClose())
+	}
 }
 
 // ResponseHeader serves any number of responses, one at a time.
