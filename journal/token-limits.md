@@ -25,7 +25,7 @@ means. So a row beyond the limits is first looked up. If it is saved with the sa
 queued, the request waits for it. Only otherwise is the request refused, after an ordered read that shows that the gateway still pays.
 An earlier request may still be on its way, and other rows of the batch may be saved, which the message says.
 
-Cancellations are not limited. They move no money, and the rule "cancel until you get an outcome" must end for a refused payment too.
+Cancellations were not limited at first, which [X3105](bugs/x3105-restrictions-fail-open.md) has changed. They move no money, and the rule "cancel until you get an outcome" must end for a refused payment too.
 A limited token could use up any payment ID anyway.
 
 Making the refusal a row's outcome, like `future_date`, would need a new reason in the ledger's records and in every client.

@@ -71,12 +71,7 @@ func TestEveryTokenNeedsItsClientCertificate(t *testing.T) {
 func TestClientAuthoritiesAreReloaded(t *testing.T) {
 	gateway, root := newScriptedCluster(t).startGatewayWithClientCA()
 	successor := authority.New(t)
-	callWith := func(issuer *authority.Certificate) error {
-		client, err := api.NewClientWithToken("https://"+gateway.gateway.directory.Settings.Listen.Gateway, gateway.token, root.NewClientConfig(issuer.Issue(t, time.Hour)))
-		require.NoError(t, err)
-		defer client.Close()
-		return client.Call(t.Context(), http.MethodGet, "/v1/status", nil, nil)
-	}
+	callWith := func(issuer *authority.Certificate) error { return gateway.callWithIssuer(root, issuer) }
 	require.NoError(t, callWith(root))
 	require.Equal(t, callWith(successor) != nil, true)
 	require.NoError(t, os.Link(successor.Path, root.Path+".new"))

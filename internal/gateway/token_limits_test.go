@@ -73,8 +73,11 @@ func TestTokenLimitsHideNoOutcome(t *testing.T) {
 		position := gateway.requireSettled(saved)
 		require.Equal(t, limited.requireSettled(saved), position)
 		limited.requireLimitExceeded(api.PaymentsPath, newPayment("saved", "6"), "amount is 6.00")
-		cancelled := callEndpoint[api.Outcome](limited, http.MethodPost, api.CancellationsPath, newPayment("unsent", "5"), http.StatusOK)
-		require.Equal(t, cancelled.Reason, "cancelled")
+		for _, canceller := range []*caller{gateway, limited} {
+			cancelled := callEndpoint[api.Outcome](canceller, http.MethodPost, api.CancellationsPath, newPayment("unsent", "5"), http.StatusOK)
+			require.Equal(t, cancelled.Reason, "cancelled")
+		}
+		require.Equal(t, callEndpoint[api.Outcome](limited, http.MethodPost, api.CancellationsPath, saved, http.StatusOK).Status, "settled")
 
 		pending := newPayment("pending", "5")
 		cluster.withholdPayment(pending.ID)

@@ -18,12 +18,9 @@ type DecisionOutcome struct {
 	IsRepeated bool
 }
 
-// Decide orders the member's decisions, whose Transfer it sets, and returns the outcome of each. After an error, any of
-// them may have taken effect.
+// Decide orders those of the member's decisions for which FindTransfers has set a Transfer, and returns the outcome of
+// each decision. After an error, any of them may have taken effect.
 func (s *Service) Decide(ctx context.Context, decisions []payment.Decision) ([]DecisionOutcome, error) {
-	if err := s.FindTransfers(ctx, decisions); err != nil {
-		return nil, err
-	}
 	known, indexes := selectKnown(decisions)
 	entries, err := s.submitDecisions(ctx, known)
 	if err != nil {

@@ -149,6 +149,8 @@ func (a *Authenticator) reloadTokens() {
 			failures[name], problem = err, errors.Join(problem, err)
 			continue
 		}
+		a.Revocations.addHashes(definition.presentMarkers)
+		problem = errors.Join(problem, definition.checkCompleteness(&a.Revocations))
 		if byHash[definition.Hash] = definition; definition.Previous != nil {
 			byHash[definition.Previous.Hash] = definition
 		}
@@ -188,12 +190,15 @@ func isTransient(err error) bool {
 }
 
 // findDefinition returns nil unless hash is that of a valid secret in files that were read less than maxAge ago.
-// Its only error is ErrTokensUnread.
+// Its errors are ErrTokensUnread and *TokenError.
 func (a *Authenticator) findDefinition(ctx context.Context, hash config.Hex32, maxAge time.Duration) (*Definition, error) {
 	err := a.waitForReload(ctx, wallclock.GetMonotonicTime().Add(-maxAge))
 	definition := (*a.byHash.Load())[hash]
 	if err != nil || definition == nil {
 		return nil, err
+	}
+	if incomplete := definition.checkCompleteness(&a.Revocations); incomplete != nil {
+		return nil, &TokenError{TokenName: definition.Name, message: incomplete.Error()}
 	}
 	hasEnded := definition.hasExpired(hash) || a.Revocations.hasHash(hash)
 	switch {
@@ -268,8 +273,8 @@ type Caller struct {
 	definition    *Definition
 	hash          config.Hex32
 	authenticator *Authenticator
-	// certificateExpiry is zero without a client certificate.
-	certificateExpiry time.Time
+	// certificate is nil without a client certificate.
+	certificate *boundCertificate
 }
 
 // HasScope reports whether the token had scope when the call began.
@@ -290,7 +295,7 @@ func (c *Caller) CheckToken(ctx context.Context) error {
 	if definition == nil || !definition.hasSamePermissions(c.definition) {
 		return cmp.Or(c.authenticator.explainExpiry(c.hash), fmt.Errorf("token %s was revoked, rotated or changed during the call", c.TokenName))
 	}
-	return c.checkCertificateExpiry()
+	return c.certificate.checkValidity()
 }
 
 func (d *Definition) hasSamePermissions(other *Definition) bool {

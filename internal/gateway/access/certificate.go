@@ -38,14 +38,14 @@ func ReadCertificateKey(path string) (config.Hex32, error) {
 }
 
 // BindCertificate returns an error unless the connection with state, which is nil without TLS, may use the token.
-// isRequired demands a verified certificate also for a token that is bound to none. After a successful call,
-// CheckToken fails once the certificate has expired. See journal/client-certificates.md.
-func (c *Caller) BindCertificate(state *tls.ConnectionState, isRequired bool) error {
+// Unless authorities is nil, a token that is bound to no certificate needs a verified one too. After a successful call,
+// CheckToken fails once the certificate has expired or its authority is removed. See journal/client-certificates.md.
+func (c *Caller) BindCertificate(state *tls.ConnectionState, authorities *ClientAuthorities) error {
 	expectedKey := c.definition.CertificateKey
 	switch {
-	case expectedKey == nil && !isRequired:
+	case expectedKey == nil && authorities == nil:
 		return nil
-	case !isRequired:
+	case authorities == nil:
 		return fmt.Errorf("token %s is bound to a client certificate, but this gateway has no gateway.client_ca", c.TokenName)
 	case state == nil || len(state.VerifiedChains) == 0:
 		return fmt.Errorf("token %s needs a client certificate from an authority in gateway.client_ca", c.TokenName)
@@ -54,14 +54,25 @@ func (c *Caller) BindCertificate(state *tls.ConnectionState, isRequired bool) er
 	if expectedKey != nil && hashPublicKey(chain[0]) != *expectedKey {
 		return fmt.Errorf("token %s is bound to another client certificate", c.TokenName)
 	}
-	c.certificateExpiry = slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
-	return c.checkCertificateExpiry()
+	expiry := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	c.certificate = &boundCertificate{chains: state.VerifiedChains, expiry: expiry, authorities: authorities}
+	return c.certificate.checkValidity()
 }
 
-// checkCertificateExpiry is needed because a connection may outlast the certificate of its handshake.
-func (c *Caller) checkCertificateExpiry() error {
-	if !c.certificateExpiry.IsZero() && time.Now().After(c.certificateExpiry) {
-		return fmt.Errorf("the client certificate, or that of its authority, expired at %s", c.certificateExpiry.UTC().Format(time.RFC3339))
+// boundCertificate is the result of a handshake, which its connection may outlast.
+type boundCertificate struct {
+	chains      [][]*x509.Certificate
+	expiry      time.Time
+	authorities *ClientAuthorities
+}
+
+// checkValidity returns nil for a nil *boundCertificate.
+func (c *boundCertificate) checkValidity() error {
+	if c == nil {
+		return nil
 	}
-	return nil
+	if time.Now().After(c.expiry) {
+		return fmt.Errorf("the client certificate, or that of its authority, expired at %s", c.expiry.UTC().Format(time.RFC3339))
+	}
+	return c.authorities.checkChains(c.chains)
 }

@@ -17,7 +17,7 @@ const maxEncodedLimitsSize = 4000
 type Limits struct {
 	// MaxAmount, unless it is nil, is the largest amount of one transfer.
 	MaxAmount *int64 `toml:"max_amount_minor_units,omitempty" json:"max_amount,omitzero"`
-	// Accounts, unless it is nil, lists the debtor accounts. Its elements are normalized.
+	// Accounts, unless it is nil, lists the member's accounts that the token may use. Its elements are normalized.
 	Accounts []string `toml:"accounts,omitempty" json:"accounts,omitzero"`
 }
 
@@ -64,15 +64,30 @@ func DecodeLimits(encoded string) (limits *Limits, _ error) {
 	return limits, nil
 }
 
-// CheckTransfer returns an error, which begins with the name of a field, unless l allows transfer. l must not be nil.
+// CheckTransfer returns an error, which begins with the name of a field, unless l allows a token to send or to cancel
+// transfer. l must not be nil.
 func (l *Limits) CheckTransfer(transfer *payment.Transfer, currency payment.Currency) error {
-	if l.MaxAmount != nil && transfer.Amount > *l.MaxAmount {
+	if l.isExceededBy(transfer.Amount) {
 		return fmt.Errorf("amount is %s, expected at most the token's limit of %s", currency.FormatAmount(transfer.Amount), currency.FormatAmount(*l.MaxAmount))
 	}
-	field, account := "debtor", transfer.Debtor
 	if transfer.Purpose == payment.PurposeFunding {
-		field, account = "creditor", transfer.Creditor
+		return l.checkAccount("creditor", transfer.Creditor)
 	}
+	return l.checkAccount("debtor", transfer.Debtor)
+}
+
+// CheckDecision is CheckTransfer for accepting or rejecting the incoming transfer. Its error omits the amount, which the
+// caller has not sent and may have no scope to read.
+func (l *Limits) CheckDecision(transfer *payment.Transfer, currency payment.Currency) error {
+	if l.isExceededBy(transfer.Amount) {
+		return fmt.Errorf("amount exceeds the token's limit of %s", currency.FormatAmount(*l.MaxAmount))
+	}
+	return l.checkAccount("creditor", transfer.Creditor)
+}
+
+func (l *Limits) isExceededBy(amount int64) bool { return l.MaxAmount != nil && amount > *l.MaxAmount }
+
+func (l *Limits) checkAccount(field, account string) error {
 	switch {
 	case l.Accounts == nil || slices.Contains(l.Accounts, payment.NormalizeAccountID(account)):
 		return nil

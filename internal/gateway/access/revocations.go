@@ -69,8 +69,8 @@ func (d *Definition) listHashes() []config.Hex32 {
 	return []config.Hex32{d.Hash, d.Previous.Hash}
 }
 
-// Revocations is the set of the hashes of the secrets that have ended at any of a member's gateways. It only grows,
-// and is safe for concurrent use.
+// Revocations is the set of the hashes of the secrets that have ended at any of a member's gateways, and of the markers
+// of tokenfile.go. It only grows, and is safe for concurrent use.
 type Revocations struct {
 	mutex  sync.RWMutex
 	hashes map[config.Hex32]bool

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,8 +14,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/directorylock"
@@ -47,6 +44,8 @@ type Definition struct {
 	Previous *PreviousSecret `toml:"previous,omitempty"`
 	// file describes the file just before it was read.
 	file fs.FileInfo
+	// presentMarkers and absentMarkers stand for the restrictions that the file has and lacks. They are nil for a file with fileHeader.
+	presentMarkers, absentMarkers []config.Hex32
 }
 
 // Restrictions are the optional parts of a token. Release v0.4.0 refuses a file that has one.
@@ -130,16 +129,7 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 		return nil, fmt.Errorf("token %s: %w", name, err)
 	}
 	definition := &Definition{Name: name, file: file}
-	switch err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(definition); {
-	case err != nil:
-	case definition.FormatVersion != formatVersion:
-		err = fmt.Errorf("format_version is %d, expected %d", definition.FormatVersion, formatVersion)
-	case definition.Hash == config.Hex32{}:
-		err = errors.New("sha256 is missing")
-	default:
-		err = definition.normalize()
-	}
-	if err != nil {
+	if err := definition.decode(content); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return definition, nil
@@ -149,7 +139,12 @@ func (s Store) ReadToken(name string) (*Definition, error) {
 func (s Store) isUnchanged(definition *Definition) bool {
 	path, _ := s.getPath(definition.Name) // ReadToken has validated the name.
 	file, err := os.Stat(path)
-	return err == nil && os.SameFile(file, definition.file) && file.ModTime().Equal(definition.file.ModTime())
+	return err == nil && isSameVersion(file, definition.file)
+}
+
+// isSameVersion reports whether current and earlier, which may be nil, describe one file without a write between them.
+func isSameVersion(current, earlier fs.FileInfo) bool {
+	return os.SameFile(current, earlier) && current.ModTime().Equal(earlier.ModTime())
 }
 
 // lockTokens waits until no other call changes a token, so that a rotation cannot undo a revocation.
@@ -236,6 +231,10 @@ func (s Store) RenewToken(name string, overlap time.Duration, validity *Validity
 	if err != nil {
 		return "", err
 	}
+	// The new secret would have no marker.
+	if err := s.checkRecordedMarkers(definition); err != nil {
+		return "", err
+	}
 	if validity == nil && definition.Validity.hasEnded() {
 		return "", fmt.Errorf("%s; pass --expires to renew it", definition.describeExpiry())
 	}
@@ -277,7 +276,7 @@ func (s Store) readHashes(name, path string) ([]config.Hex32, error) {
 func writeNewSecret(path string, definition *Definition) (string, error) {
 	secret := rand.Text()
 	definition.Hash = hashSecret(secret)
-	return secret, durablefile.Replace(path, 0o644, func(file io.Writer) error { return toml.NewEncoder(file).Encode(definition) })
+	return secret, durablefile.Replace(path, 0o644, definition.encode)
 }
 
 // RevokeToken deletes a token. It refuses the last one, without which no gateway starts.

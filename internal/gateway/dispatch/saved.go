@@ -12,22 +12,25 @@ func (r *Row) DecodeTransfer() payment.Transfer {
 	return DecodeTransfer(&outgoingindex.Record{Instruction: r.data})
 }
 
-// FindUnsavedRow returns the first of indexes whose element of rows is not saved with the same content, or -1. It waits
-// for the outcome of a queued transfer. A row that is saved never executes again.
-func (t *Term) FindUnsavedRow(ctx context.Context, rows []Row, indexes []int) (int, error) {
+// FindUnsavedRows returns those of indexes whose elements of rows are not saved with the same content. It waits for the
+// outcome of a queued transfer. A row that is saved never executes again.
+func (t *Term) FindUnsavedRows(ctx context.Context, rows []Row, indexes []int) (unsavedIndexes []int, _ error) {
 	subjects := make([]payment.Subject, len(indexes))
 	for offset, index := range indexes {
 		subjects[offset] = rows[index].subjects[0]
 	}
 	holders, err := t.FindHolders(ctx, subjects)
 	if err != nil {
-		return -1, err
+		return nil, err
 	}
 	for offset, index := range indexes {
 		if !rows[index].matchesRecord(holders[offset]) {
-			// A superseded term may lack the payment.
-			return index, t.Confirm(ctx)
+			unsavedIndexes = append(unsavedIndexes, index)
 		}
 	}
-	return -1, nil
+	if unsavedIndexes == nil {
+		return nil, nil
+	}
+	// A superseded term may lack the payment.
+	return unsavedIndexes, t.Confirm(ctx)
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/gateway/acceptance"
+	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
@@ -103,12 +104,13 @@ func (s *Server) executeDecisions(ctx context.Context, writer http.ResponseWrite
 
 // decidePayments returns the final outcome of the payment of each decision, or an error that is a response.
 func (s *Server) decidePayments(ctx context.Context, decisions []payment.Decision) ([]api.Outcome, error) {
-	if err := s.auditDecisions(ctx, getCaller(ctx).TokenName, decisions); err != nil {
-		return nil, err
-	}
-	results, err := s.Acceptance.Decide(ctx, decisions)
-	if err != nil {
+	if err := s.Acceptance.FindTransfers(ctx, decisions); err != nil {
 		return nil, convertChangeError(err)
+	}
+	caller := getCaller(ctx)
+	results, err := s.orderDecisions(ctx, caller.TokenName, caller.GetLimits(), decisions)
+	if err != nil {
+		return nil, err
 	}
 	outcomes := make([]api.Outcome, len(results))
 	var transfer payment.Instruction
@@ -116,6 +118,22 @@ func (s *Server) decidePayments(ctx context.Context, decisions []payment.Decisio
 		outcomes[index] = newDecisionOutcome(&results[index], decisions[index].Reservation, &transfer)
 	}
 	return outcomes, nil
+}
+
+// orderDecisions is the only way from a caller to Acceptance.Decide, and follows Acceptance.FindTransfers. Its error is a response.
+func (s *Server) orderDecisions(ctx context.Context, tokenName string, limits *access.Limits, decisions []payment.Decision) ([]acceptance.DecisionOutcome, error) {
+	known := slices.DeleteFunc(slices.Clone(decisions), func(decision payment.Decision) bool { return decision.Transfer == nil })
+	if err := s.enforceDecisionLimits(tokenName, limits, known); err != nil {
+		return nil, err
+	}
+	if err := s.auditDecisions(ctx, tokenName, known); err != nil {
+		return nil, err
+	}
+	results, err := s.Acceptance.Decide(ctx, decisions)
+	if err != nil {
+		return nil, convertChangeError(err)
+	}
+	return results, nil
 }
 
 func parseDecisions(submitted []api.Decision) (decisions []payment.Decision, err error) {

@@ -22,7 +22,7 @@ func (s *Server) auditDecisions(ctx context.Context, tokenName string, decisions
 		if decision.Verdict == payment.VerdictReject {
 			action = audit.ActionReject
 		}
-		positions[action] = append(positions[action], fmt.Sprint(decision.Reservation.Sequence, ".", decision.Reservation.Index))
+		positions[action] = append(positions[action], formatReservation(decision.Reservation))
 	}
 	var entries []audit.Entry
 	for action, subjects := range positions {
@@ -31,13 +31,17 @@ func (s *Server) auditDecisions(ctx context.Context, tokenName string, decisions
 	return s.Audit.WriteEntries(ctx, entries...)
 }
 
-// auditRefusal logs the route in place of the path, which may hold a private account or a misplaced secret.
-func (s *Server) auditRefusal(writer *loggedWriter, pattern string) {
-	if writer.status != http.StatusUnauthorized && writer.status != http.StatusForbidden {
+func formatReservation(position payment.Position) string {
+	return fmt.Sprint(position.Sequence, ".", position.Index)
+}
+
+// auditRefusal follows each response, and each error line of a payment stream. It logs those with status 401 or 403.
+// pattern is that of the route, because a path may hold a private account or a misplaced secret.
+func (s *Server) auditRefusal(tokenName, pattern, remoteAddress string, status int) {
+	if status != http.StatusUnauthorized && status != http.StatusForbidden {
 		return
 	}
 	s.Audit.RecordRefusal(audit.Entry{
-		TokenName: writer.presentedTokenName, Action: audit.ActionRefuseRequest, Subjects: []string{pattern},
-		Value: fmt.Sprint(writer.status, " to ", writer.request.RemoteAddr),
+		TokenName: tokenName, Action: audit.ActionRefuseRequest, Subjects: []string{pattern}, Value: fmt.Sprint(status, " to ", remoteAddress),
 	})
 }

@@ -46,7 +46,7 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 			`with the content of gateway.token, or a token from "viewsync tokens create" whose file is in this gateway's directory`)
 	}
 	writer.presentedTokenName = caller.TokenName
-	if err := caller.BindCertificate(request.TLS, s.Directory.Settings.Gateway.ClientCA != ""); err != nil {
+	if err := caller.BindCertificate(request.TLS, s.getClientAuthorities()); err != nil {
 		return nil, refuseCaller(writer, err)
 	}
 	writer.tokenName, writer.caller = caller.TokenName, caller
@@ -57,6 +57,14 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, current.scope))
 	}
 	return context.WithValue(writer.ctx, callerKey{}, caller), nil
+}
+
+// getClientAuthorities returns nil without gateway.client_ca.
+func (s *Server) getClientAuthorities() *access.ClientAuthorities {
+	if s.certificates == nil {
+		return nil
+	}
+	return s.certificates.clientAuthorities
 }
 
 func refuseToken(writer http.ResponseWriter, message string) error {

@@ -7,11 +7,13 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/support/health"
@@ -31,7 +33,7 @@ type certificateSource struct {
 	invalid, renewal *health.Condition
 	current          atomic.Pointer[tls.Certificate]
 	// clientAuthorities is nil without gateway.client_ca.
-	clientAuthorities atomic.Pointer[x509.CertPool]
+	clientAuthorities *access.ClientAuthorities
 	// getGatewayKey returns the key that the member's other gateways expect.
 	getGatewayKey func() ed25519.PrivateKey
 }
@@ -43,14 +45,18 @@ func newCertificateSource(settings config.GatewaySettings, getGatewayKey func() 
 		// The two files of a renewal are not replaced at the same instant.
 		renewal: registry.Register("gateway_certificate_renewal", health.Warning, 2*certificateReloadInterval),
 	}
-	if err := source.loadFiles(); err != nil {
+	err := source.loadKeyPair()
+	if err == nil && settings.ClientCA != "" {
+		source.clientAuthorities, err = access.LoadClientAuthorities(settings.ClientCA)
+	}
+	if err != nil {
 		return nil, err
 	}
-	source.reportValidity(nil)
+	source.reportValidity(nil, nil)
 	return source, nil
 }
 
-func (c *certificateSource) loadFiles() error {
+func (c *certificateSource) loadKeyPair() error {
 	chain, chainError := textfile.Read(c.settings.TLSCertificate)
 	key, keyError := c.settings.ReadTLSKey()
 	certificate, err := tls.X509KeyPair(chain, key)
@@ -61,22 +67,6 @@ func (c *certificateSource) loadFiles() error {
 		return fmt.Errorf("load gateway.tls_certificate and gateway.tls_key: %w", err)
 	}
 	c.current.Store(&certificate)
-	return c.loadClientAuthorities()
-}
-
-func (c *certificateSource) loadClientAuthorities() error {
-	if c.settings.ClientCA == "" {
-		return nil
-	}
-	content, err := textfile.Read(c.settings.ClientCA)
-	if err != nil {
-		return fmt.Errorf("load gateway.client_ca: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return fmt.Errorf("%w: gateway.client_ca %s holds no PEM certificate", config.ErrInvalidFile, c.settings.ClientCA)
-	}
-	c.clientAuthorities.Store(authorities)
 	return nil
 }
 
@@ -92,7 +82,7 @@ func (c *certificateSource) newTLSConfig() *tls.Config {
 	base.SessionTicketsDisabled = true
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		current := base.Clone()
-		current.ClientCAs = c.clientAuthorities.Load()
+		current.ClientCAs = c.clientAuthorities.GetPool()
 		return current, nil
 	}}
 }
@@ -108,10 +98,44 @@ func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Cer
 	return c.current.Load(), nil
 }
 
-func (c *certificateSource) reportValidity(loadError error) {
-	invalid, renewal := checkChainValidity(c.current.Load(), time.Now())
+// reportValidity takes the errors of the latest reload.
+func (c *certificateSource) reportValidity(keyPairError, authoritiesError error) {
+	now := time.Now()
+	invalid, renewal := checkChainValidity(c.current.Load(), now)
+	if c.clientAuthorities != nil {
+		failure, warning := checkAuthoritiesValidity(c.clientAuthorities.ListCertificates(), now)
+		if failure != nil {
+			invalid = errors.Join(invalid, cmp.Or(authoritiesError, failure))
+		}
+		renewal = errors.Join(renewal, warning)
+	}
 	c.invalid.Report(invalid)
-	c.renewal.Report(cmp.Or(loadError, renewal))
+	c.renewal.Report(errors.Join(keyPairError, authoritiesError, renewal))
+}
+
+// checkAuthoritiesValidity returns invalid if no client can connect at now, and renewal for the first authority that is
+// invalid or expires soon and has no lasting renewal in authorities.
+func checkAuthoritiesValidity(authorities []*x509.Certificate, now time.Time) (invalid, renewal error) {
+	hasValid := false
+	lastingSubjects := map[string]bool{}
+	problems := make([]error, len(authorities))
+	for index, authority := range authorities {
+		failure, warning := checkValidityPeriod(authority, fmt.Sprintf("the authority %q in gateway.client_ca", authority.Subject), now)
+		hasValid = hasValid || failure == nil
+		problems[index] = cmp.Or(failure, warning)
+		if problems[index] == nil {
+			lastingSubjects[string(authority.RawSubject)] = true
+		}
+	}
+	if !hasValid {
+		return cmp.Or(cmp.Or(problems...), errors.New("gateway.client_ca has no authority")), nil
+	}
+	for index, authority := range authorities {
+		if !lastingSubjects[string(authority.RawSubject)] {
+			return nil, problems[index]
+		}
+	}
+	return nil, nil
 }
 
 // checkChainValidity returns invalid if the leaf or its issuer is invalid at now, and renewal if any certificate expires
@@ -142,6 +166,10 @@ func checkCertificateValidity(encoded []byte, isLeaf bool, now time.Time) (failu
 		}
 		name = fmt.Sprintf("the intermediate certificate %q in %s", certificate.Subject, name)
 	}
+	return checkValidityPeriod(certificate, name, now)
+}
+
+func checkValidityPeriod(certificate *x509.Certificate, name string, now time.Time) (failure, warning error) {
 	validity := fmt.Sprintf("%s is valid from %s to %s", name, certificate.NotBefore.Format(time.RFC3339), certificate.NotAfter.Format(time.RFC3339))
 	warningPeriod := min(certificateWarningPeriod, certificate.NotAfter.Sub(certificate.NotBefore)/4)
 	switch {
@@ -155,9 +183,13 @@ func checkCertificateValidity(encoded []byte, isLeaf bool, now time.Time) (failu
 	return nil, nil
 }
 
-// followFiles reloads the certificate until ctx ends. It keeps the last one that loaded.
+// followFiles reloads the files until ctx ends. It keeps the last key pair that loaded.
 func (c *certificateSource) followFiles(ctx context.Context) {
 	for wait.Sleep(ctx, certificateReloadInterval) == nil {
-		c.reportValidity(c.loadFiles())
+		var authoritiesError error
+		if c.clientAuthorities != nil {
+			authoritiesError = c.clientAuthorities.Reload()
+		}
+		c.reportValidity(c.loadKeyPair(), authoritiesError)
 	}
 }

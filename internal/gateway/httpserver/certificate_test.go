@@ -40,3 +40,26 @@ func TestValidityCoversIntermediateCertificates(t *testing.T) {
 	require.NoError(t, invalid)
 	require.ErrorContains(t, renewal, `"CN=root"`)
 }
+
+func TestValidityCoversClientAuthorities(t *testing.T) {
+	const day = 24 * time.Hour
+	startTime := time.Now()
+	newAuthority := func(name string, lifetime time.Duration) *x509.Certificate {
+		return &x509.Certificate{Subject: pkix.Name{CommonName: name}, RawSubject: []byte(name), NotBefore: startTime, NotAfter: startTime.Add(lifetime)}
+	}
+	authorities := []*x509.Certificate{newAuthority("first", 100*day)}
+	require.NoError(t, errors.Join(checkAuthoritiesValidity(authorities, startTime.Add(50*day))))
+	invalid, renewal := checkAuthoritiesValidity(authorities, startTime.Add(95*day))
+	require.NoError(t, invalid)
+	require.ErrorContains(t, renewal, "expires soon")
+	invalid, _ = checkAuthoritiesValidity(authorities, startTime.Add(101*day))
+	require.ErrorContains(t, invalid, `"CN=first" in gateway.client_ca`)
+
+	authorities = append(authorities, newAuthority("second", 300*day))
+	invalid, renewal = checkAuthoritiesValidity(authorities, startTime.Add(101*day))
+	require.NoError(t, invalid)
+	require.ErrorContains(t, renewal, "has expired")
+
+	authorities = append(authorities, newAuthority("first", 300*day))
+	require.NoError(t, errors.Join(checkAuthoritiesValidity(authorities, startTime.Add(101*day))))
+}

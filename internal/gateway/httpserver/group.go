@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 // readLeadTime covers the granularity of timers, and the work between reading a request and its being ready to sign.
@@ -175,9 +176,12 @@ func (g *paymentGroup) handleError(ctx context.Context, request *poller.Request,
 // serveAlone starts the ordinary endpoint for request.
 func (g *paymentGroup) serveAlone(ctx context.Context, request *poller.Request, mayHaveExecuted bool) {
 	g.individuals.Go(func() {
-		g.runExchange(request, func(x *exchange) error {
-			x.mayHaveExecuted = mayHaveExecuted
-			return g.server.routeToPayer(ctx, g.route, x)
+		// After a panic, the poller closes the connection of a request without a response.
+		_ = recovery.Run(ctx, func() {
+			g.runExchange(request, func(x *exchange) error {
+				x.mayHaveExecuted = mayHaveExecuted
+				return g.server.routeToPayer(ctx, g.route, x)
+			})
 		})
 	})
 }
@@ -204,6 +208,7 @@ func convertHeader(buffer *responseBuffer) *poller.ResponseHeader {
 func (g *paymentGroup) sendResponse(request *poller.Request, status int, header *poller.ResponseHeader, body []byte) {
 	logged := http.Request{Method: http.MethodPost, URL: g.common.request.URL, RemoteAddr: request.GetRemoteAddress()}
 	g.server.AccessLog.RecordCall(g.StartTime, g.common.caller.TokenName, &logged, status)
+	g.server.auditRefusal(g.common.caller.TokenName, g.route.pattern, logged.RemoteAddr, status)
 	g.recordCall(status, time.Since(g.StartTime))
 	request.Respond(header, body)
 }

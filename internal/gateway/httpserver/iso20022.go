@@ -186,12 +186,13 @@ func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]tra
 	if err != nil {
 		return nil, err
 	}
-	if err := s.auditDecisions(ctx, x.attempt.TokenName, decisions); err != nil {
+	limits, err := x.getLimits()
+	if err != nil {
 		return nil, err
 	}
-	results, err := s.Acceptance.Decide(ctx, decisions)
+	results, err := s.orderDecisions(ctx, x.attempt.TokenName, limits, decisions)
 	if err != nil {
-		return nil, convertChangeError(err)
+		return nil, err
 	}
 	statuses := make([]transactionStatus, len(results))
 	for index := range results {

@@ -796,8 +796,8 @@ components:
         A token from `viewsync tokens create` with the operation's x-scope, or the content of
         gateway.token, which has every scope. read-all includes read-own, and administer includes monitor.
         A token may expire, after which it gets 401 and its streams end. It may also have a largest amount and a
-        list of debtor accounts. A request with a new transfer beyond those gets 403 token_limit_exceeded and
-        sends nothing; a transfer that is already saved, and any cancellation, get their outcome. Neither refusal
+        list of accounts. A request that sends or cancels a new transfer beyond those, or decides on one, gets 403
+        token_limit_exceeded and sends nothing; a transfer that is already saved gets its outcome. Neither refusal
         says that an earlier request with the same IDs has not paid.
         A gateway with the setting gateway.client_ca also requires a TLS client certificate, and a token may be bound
         to one. A request without that certificate gets 401.

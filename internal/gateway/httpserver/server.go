@@ -239,7 +239,7 @@ func (s *Server) newHandler() http.Handler {
 				discardRefusedBody(request, err)
 				writeError(logged, err)
 			}
-			s.auditRefusal(logged, current.pattern)
+			s.auditRefusal(logged.presentedTokenName, current.pattern, request.RemoteAddr, logged.status)
 			recordCall(logged.status, time.Since(logged.start))
 			s.poller.Adopt(writer, request, logged.caller != nil && isUploaded(request))
 		})

@@ -35,34 +35,78 @@ func (t *transfers) checkRowLimits(index int, limits *access.Limits, currency pa
 	return limits.CheckTransfer(new(t.rows[index].DecodeTransfer()), currency)
 }
 
-// enforceTokenLimits refuses the whole request if a row exceeds the limits of its token. A row that is already saved and
-// a cancellation move no money, so they pass, and a caller can always learn an outcome.
-func (s *Server) enforceTokenLimits(ctx context.Context, x *exchange, submitted *transfers) error {
+// limitViolation is a row that the limits of its token refuse.
+type limitViolation struct {
+	index int
+	cause error
+}
+
+// findLimitViolations returns the rows that the token of x may neither send nor cancel, in their order. A row that is
+// already saved changes nothing, so it passes, and a caller can always learn its outcome.
+func (s *Server) findLimitViolations(ctx context.Context, x *exchange, submitted *transfers) ([]limitViolation, error) {
 	limits, err := x.getLimits()
-	if err != nil || limits == nil || x.attempt.IsCancellation {
-		return err
+	if err != nil || limits == nil {
+		return nil, err
 	}
-	var violatingIndexes []int
+	var indexes []int
 	for index := range submitted.rows {
 		if submitted.checkRowLimits(index, limits, s.Currency) != nil {
-			violatingIndexes = append(violatingIndexes, index)
+			indexes = append(indexes, index)
 		}
 	}
-	if violatingIndexes == nil {
-		return nil
+	if indexes == nil {
+		return nil, nil
 	}
-	index := -1
 	term, err := s.waitForTerm(ctx, x)
 	if err == nil {
-		index, err = term.FindUnsavedRow(ctx, submitted.rows, violatingIndexes)
+		indexes, err = term.FindUnsavedRows(ctx, submitted.rows, indexes)
 	}
 	if err != nil && ctx.Err() != nil {
-		return dispatch.MarkUnknown(err)
+		return nil, dispatch.MarkUnknown(err)
 	}
-	if err != nil || index < 0 {
+	if err != nil {
+		return nil, err
+	}
+	violations := make([]limitViolation, len(indexes))
+	for offset, index := range indexes {
+		violations[offset] = limitViolation{index, submitted.checkRowLimits(index, limits, s.Currency)}
+	}
+	return violations, nil
+}
+
+// enforceTokenLimits refuses the whole request for the first result of findLimitViolations.
+func (s *Server) enforceTokenLimits(ctx context.Context, x *exchange, submitted *transfers) error {
+	violations, err := s.findLimitViolations(ctx, x, submitted)
+	if len(violations) == 0 {
 		return err
 	}
-	violation := submitted.checkRowLimits(index, limits, s.Currency)
-	s.Audit.RecordRefusal(audit.Entry{TokenName: x.attempt.TokenName, Action: audit.ActionRefuseTransfer, Subjects: []string{submitted.ids[index]}, Value: violation.Error()})
-	return newError(http.StatusForbidden, api.CodeTokenLimitExceeded, fmt.Sprintf("payment %q: %v; %s", submitted.ids[index], violation, earlierRequestNotice))
+	return s.refuseTransfer(x.attempt.TokenName, submitted.ids[violations[0].index], violations[0].cause)
+}
+
+// enforceDecisionLimits refuses the whole request unless limits, which may be nil, allows each of decisions. Each has its Transfer.
+func (s *Server) enforceDecisionLimits(tokenName string, limits *access.Limits, decisions []payment.Decision) error {
+	if limits == nil {
+		return nil
+	}
+	var reserved payment.Instruction
+	for _, decision := range decisions {
+		err := reserved.Decode(decision.Transfer)
+		if err == nil && limits.Accounts != nil {
+			// The creditor may be a private detail.
+			err = s.Keyring.OpenEnvelope(decision.Transfer, &reserved)
+		}
+		if err != nil {
+			return fmt.Errorf("check the limits of token %s: %w", tokenName, err)
+		}
+		if cause := limits.CheckDecision(new(reserved.CopyTransfer()), s.Currency); cause != nil {
+			return s.refuseTransfer(tokenName, formatReservation(decision.Reservation), cause)
+		}
+	}
+	return nil
+}
+
+// refuseTransfer logs that the payment with subject, an ID or a reservation, exceeds a limit, and returns the response.
+func (s *Server) refuseTransfer(tokenName, subject string, cause error) error {
+	s.Audit.RecordRefusal(audit.Entry{TokenName: tokenName, Action: audit.ActionRefuseTransfer, Subjects: []string{subject}, Value: cause.Error()})
+	return newError(http.StatusForbidden, api.CodeTokenLimitExceeded, fmt.Sprintf("payment %q: %v; %s", subject, cause, earlierRequestNotice))
 }
