@@ -40,6 +40,11 @@ func OpenParticipant(directory *config.Directory, fileName string, options ...Op
 			key = keys[1]
 		}
 	}
+	return NewParticipant(directory, slot, key, options...)
+}
+
+// NewParticipant is OpenParticipant for key, which is at slot of protocol.ParticipantKeys.Clients.
+func NewParticipant(directory *config.Directory, slot int, key ed25519.PrivateKey, options ...Option) (*Client, error) {
 	epochs := directory.Cluster.GetEpochs()
 	index := epochs.Latest().GetParticipantIndex(protocol.MemberID(directory.Self.ID))
 	return newClient(directory.Cluster, newCredentials(protocol.GetParticipantKey(index, slot), key), epochs, options)

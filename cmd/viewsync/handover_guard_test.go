@@ -3,32 +3,106 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-func TestRotationWarnsIfItCannotHandOverTheGatewayKey(t *testing.T) {
-	const member = 1
+const nextGatewayKeyName = config.GatewayKeyFileName + config.NextKeySuffix
+
+// startClusterWithPrivatePayment returns a cluster in which member 0 has paid member 1, whose replica is stopped.
+func startClusterWithPrivatePayment(t *testing.T) governedCluster {
 	c := startGovernedCluster(t, 0)
 	requireContains(t, runViewsync(t, c.getArguments(0, "submit "+writeTemporaryFile(t, formatPrivateMessage("p")))...).stdout, "p,settled,")
-	require.Equal(t, runViewsync(t, c.getArguments(member, "keys rotate --prepare")...).stderr, "")
-	// Only the gateway's host has the key. A running gateway would hand it over by itself.
-	require.NoError(t, c.Stop(member))
-	remoteKeyPath := filepath.Join(t.TempDir(), config.GatewayKeyFileName)
-	require.NoError(t, os.Rename(c.getPath(member, config.GatewayKeyFileName), remoteKeyPath))
-	for _, command := range []string{"keys rotate --prepare", "keys rotate"} {
-		result := runViewsync(t, c.getArguments(member, command)...)
-		require.Equal(t, result.exitCode, 0)
-		requireContains(t, result.stderr, "lacks the current gateway.key", "keys hand-over")
-	}
-	require.NoError(t, c.Start(member))
+	require.NoError(t, c.Stop(1))
+	return c
+}
+
+func (c governedCluster) restartAndExport(member int) string {
+	require.NoError(c.t, c.Start(member))
 	c.waitForVoters(c.ListIDs()...)
-	requireContains(t, c.runCommand(member, "export payments"), ",sealed\n")
+	return c.runCommand(member, "export payments")
+}
+
+// requireMissingHandover repeats the rotation with arguments until its timeout ends the wait for the handover, and no earlier step.
+func requireMissingHandover(t *testing.T, arguments []string) {
+	t.Helper()
+	require.WaitUntil(t, testTimeout, "the rotation waits for the handover", func() bool {
+		result := runViewsync(t, append(arguments, "--timeout", "2s")...)
+		require.Equal(t, result.exitCode, 1)
+		return strings.Contains(result.stderr, "does not hold the handover")
+	})
+}
+
+func TestRotationKeepsAGatewayKeyThatItCannotRead(t *testing.T) {
+	c := startClusterWithPrivatePayment(t)
+	keyPath := c.getPath(1, config.GatewayKeyFileName)
+	requireRefusal := func(cause string) {
+		t.Helper()
+		for _, command := range []string{"keys rotate", "keys rotate --prepare", "keys rotate --without-handover"} {
+			requireFailure(t, cause, c.getArguments(1, command)...)
+		}
+		requireContains(t, c.runCommand(0, "members list"), "Epoch 0,")
+	}
+	require.NoError(t, os.Chmod(keyPath, 0o644))
+	requireRefusal("chmod 600")
+	require.NoError(t, os.Chmod(keyPath, 0o600))
+
+	movedPath := filepath.Join(t.TempDir(), "moved")
+	targetPath := filepath.Join(t.TempDir(), "target")
+	require.NoError(t, os.Rename(keyPath, movedPath))
+	require.NoError(t, os.Symlink(targetPath, keyPath))
+	requireRefusal("cannot be followed")
+	require.NoError(t, os.WriteFile(targetPath, []byte("damaged"), 0o600))
+	requireRefusal("no PEM block")
+
+	require.NoError(t, os.Rename(movedPath, targetPath))
+	c.runCommand(1, "keys rotate")
+	requireContains(t, c.restartAndExport(1), privateTexts...)
+}
+
+func TestRotationWaitsForTheHandoverOfAnAbsentGatewayKey(t *testing.T) {
+	c := startClusterWithPrivatePayment(t)
+	remoteKeyPath := filepath.Join(t.TempDir(), config.GatewayKeyFileName)
+	require.NoError(t, os.Rename(c.getPath(1, config.GatewayKeyFileName), remoteKeyPath))
+	requireFailure(t, "lacks the current gateway.key", c.getArguments(1, "keys rotate")...)
+	requireContains(t, c.runCommand(0, "members list"), "Epoch 0,")
+
+	c.runCommand(1, "keys rotate --prepare")
+	requireMissingHandover(t, c.getArguments(1, "keys rotate"))
+	requireMissingHandover(t, c.getArguments(1, "keys rotate"))
+	requireMissingHandover(t, c.getArguments(1, "keys rotate --prepare"))
+	requireContains(t, c.runCommand(0, "members list"), "Epoch 1,")
 
 	// A handover would disclose the signing scalar of client.key to every gateway of the member.
-	requireFailure(t, "it is in force", c.getArguments(member, "keys hand-over "+c.getPath(member, config.ClientKeyFileName))...)
-	c.runCommand(member, "keys hand-over "+remoteKeyPath)
-	requireContains(t, c.runCommand(member, "export payments"), privateTexts...)
+	requireFailure(t, "it is in force", c.getArguments(1, "keys hand-over "+c.getPath(1, config.ClientKeyFileName+config.NextKeySuffix))...)
+	c.runCommand(1, "keys hand-over "+remoteKeyPath)
+	requireFailure(t, "their rotation is now complete", c.getArguments(1, "keys rotate")...)
+	requireContains(t, c.restartAndExport(1), privateTexts...)
+}
+
+func TestRotationReplacesALostGatewayKey(t *testing.T) {
+	c := startClusterWithPrivatePayment(t)
+	backupPath := filepath.Join(t.TempDir(), config.GatewayKeyFileName)
+	require.NoError(t, os.Rename(c.getPath(1, config.GatewayKeyFileName), backupPath))
+	c.runCommand(1, "keys rotate --without-handover")
+	require.Equal(t, strings.Contains(c.restartAndExport(1), privateTexts[0]), false)
+	c.runCommand(1, "keys rotate")
+	c.runCommand(1, "keys hand-over "+backupPath)
+	requireContains(t, c.runCommand(1, "export payments"), privateTexts...)
+}
+
+func TestSeparateGatewayOfAParticipantHandsOverItsKey(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	participant, _, _ := c.admitParticipants()
+	remote := participant.copyDirectory()
+	participant.kill()
+	require.NoError(t, os.Remove(filepath.Join(participant.path, config.GatewayKeyFileName)))
+	participant.runCommand("keys rotate --prepare")
+	require.NoError(t, os.Link(filepath.Join(participant.path, nextGatewayKeyName), filepath.Join(remote.path, nextGatewayKeyName)))
+	participant.runCommand("keys rotate")
+	remote.kill()
+	requireContains(t, participant.runCommand("statement --date current"), "for opening")
 }

@@ -9,26 +9,21 @@ import (
 	"mirova.example/viewsync/internal/config"
 )
 
-// missingGatewayKeyWarning is no error, because a rotation also replaces a key that is lost.
-const missingGatewayKeyWarning = "Warning: %s lacks the current gateway.key, which opens the references and details of earlier payments. " +
-	"Keep a copy of that file from the gateway's host, and run \"viewsync keys hand-over\" with it after the rotation.\n"
-
 func newKeysCommand() *cobra.Command {
-	var onlyPrepares bool
+	var onlyPrepares, allowsMissingHandover bool
 	rotate := newMemberCommand(&cobra.Command{
 		Use:   "rotate",
 		Short: "Replace the member's keys on a running cluster",
 		Long: `Replace the member's replica, client and gateway keys, and return once the new ones are in force.
 Nothing restarts: the replica, gateway and clients of this directory move to the new keys. If the
 command is interrupted, run it again. It exits with 0 only if it has retired every key that was in
-force when it began. Afterwards, back up everything in DIR except data/.
+force when it began, and the new gateway key opens the private details of earlier payments.
+Afterwards, back up everything in DIR except data/.
 A gateway with another directory stops paying until it has the new gateway.key; --prepare avoids that.`,
 		Example: "  viewsync keys rotate --dir /var/lib/viewsync",
 		Args:    cobra.NoArgs,
 	}, func(run *memberRun, _ []string) error {
-		if run.LacksKeyToHandOver() {
-			fmt.Fprintf(run.command.ErrOrStderr(), missingGatewayKeyWarning, run.path)
-		}
+		run.AllowsMissingHandover = allowsMissingHandover
 		if onlyPrepares {
 			if err := run.callCluster(run.PrepareKeys); err != nil {
 				return err
@@ -44,6 +39,8 @@ A gateway with another directory stops paying until it has the new gateway.key; 
 		return nil
 	})
 	rotate.Flags().BoolVar(&onlyPrepares, "prepare", false, "only write the next keys, so that gateways and programs on other hosts can get them first")
+	rotate.Flags().BoolVar(&allowsMissingHandover, "without-handover", false,
+		"rotate although gateway.key is lost, so that the private details of earlier payments stay unreadable")
 	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand(), newProtectCommand(), newUnprotectCommand(), newGovernanceKeyCommand())
 }
 

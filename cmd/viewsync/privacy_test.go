@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/testing/require"
@@ -159,7 +158,6 @@ func TestKeysFromAVoteReadEarlierDetailsOnlyAfterAHandover(t *testing.T) {
 
 // Only the gateway's host has gateway.key, so "keys rotate" cannot hand it over (W1760).
 func TestGatewayOnItsOwnHostHandsOverItsKey(t *testing.T) {
-	const nextKeyName = config.GatewayKeyFileName + config.NextKeySuffix
 	for _, isRunningDuringRotation := range []bool{true, false} {
 		t.Run(fmt.Sprint("running during the rotation: ", isRunningDuringRotation), func(t *testing.T) {
 			c := startGovernedCluster(t, 0)
@@ -168,19 +166,18 @@ func TestGatewayOnItsOwnHostHandsOverItsKey(t *testing.T) {
 			require.NoError(t, c.Stop(1))
 			require.NoError(t, os.Remove(c.getPath(1, config.GatewayKeyFileName)))
 			c.runCommand(1, "keys rotate --prepare")
-			require.NoError(t, os.Link(c.getPath(1, nextKeyName), filepath.Join(remote.path, nextKeyName)))
+			require.NoError(t, os.Link(c.getPath(1, nextGatewayKeyName), filepath.Join(remote.path, nextGatewayKeyName)))
 			if isRunningDuringRotation {
 				remote.start()
-			}
-			c.runCommand(1, "keys rotate")
-			if !isRunningDuringRotation {
+				c.runCommand(1, "keys rotate")
+			} else {
+				requireMissingHandover(t, c.getArguments(1, "keys rotate"))
 				remote.start()
+				requireFailure(t, "their rotation is now complete", c.getArguments(1, "keys rotate")...)
 			}
 			require.NoError(t, c.Start(1))
 			c.waitForVoters(c.ListIDs()...)
-			require.WaitUntil(t, 20*time.Second, "the new key opens the payment", func() bool {
-				return strings.Contains(c.runCommand(1, "export payments"), privateTexts[0])
-			})
+			requireContains(t, c.runCommand(1, "export payments"), privateTexts...)
 		})
 	}
 }

@@ -15,7 +15,7 @@ func (s KeyStore) ListKeyFiles() (paths []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	names := append(listKeyFileNames(), settings.Gateway.TLSKey, settings.Gateway.ClientKey)
+	names := append(listKeyFileNames(keyFileNames[:]...), settings.Gateway.TLSKey, settings.Gateway.ClientKey)
 	if settings.History.S3 != nil {
 		names = append(names, settings.History.S3.SecretKeyFile)
 	}

@@ -1,9 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,49 +36,74 @@ func (m Member) ListKeys() [3]Hex32 { return [...]Hex32{m.ReplicaKey, m.ClientKe
 // GetPublicKey returns the public half of key.
 func GetPublicKey(key ed25519.PrivateKey) Hex32 { return Hex32(key.Public().(ed25519.PublicKey)) }
 
-// listKeyFileNames returns the next keys first, so that a concurrent InstallKeys cannot hide a key from a search.
-func listKeyFileNames() (names []string) {
-	for _, suffix := range []string{NextKeySuffix, ""} {
-		for _, name := range keyFileNames {
-			names = append(names, name+suffix)
-		}
-	}
-	return names
-}
-
-// LoadKey returns the private half of publicKey if a key file holds it now, and otherwise nil. It fails with
-// ErrKeyCommand if the file is protected and cannot be loaded.
+// LoadKey returns the private half of publicKey if a key file holds it now, and nil if none does. It fails if the key may
+// be in a file that cannot be read, with ErrKeyCommand if keys.load_command is the cause.
 func (d *Directory) LoadKey(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
-	return d.searchKeyFiles(publicKey, unlimitedWait)
+	return d.searchKeyFiles(publicKey, unlimitedWait, keyFileNames[:]...)
 }
 
-// PollKey is LoadKey that returns nil instead of waiting for keys.load_command. A later call has the result.
+// LoadGatewayKey is LoadKey that reads only gateway.key and its successor.
+func (d *Directory) LoadGatewayKey(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
+	return d.searchKeyFiles(publicKey, unlimitedWait, GatewayKeyFileName)
+}
+
+// PollKey is LoadKey for a replica key. It returns nil instead of waiting for keys.load_command. A later call has the result.
 func (d *Directory) PollKey(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
-	return d.searchKeyFiles(publicKey, 0)
+	return d.searchKeyFiles(publicKey, 0, ReplicaKeyFileName)
 }
 
 // FindKey is LoadKey for a client whose key is retired, which holds a lock during the call and repeats it after nil.
 func (d *Directory) FindKey(publicKey [ed25519.PublicKeySize]byte) ed25519.PrivateKey {
 	const maxWait = 3 * time.Second
-	key, _ := d.searchKeyFiles(publicKey, maxWait)
+	key, _ := d.searchKeyFiles(publicKey, maxWait, keyFileNames[:]...)
 	return key
 }
 
-func (d *Directory) searchKeyFiles(publicKey Hex32, maxWait time.Duration) (_ ed25519.PrivateKey, commandError error) {
-	for _, name := range listKeyFileNames() {
-		file, err := readKeyFile(filepath.Join(d.Path, name))
-		if err != nil || file.isProtected() && file.publicKey != publicKey.String() {
+// listKeyFileNames returns fileNames after their successors, so that a concurrent InstallKeys cannot hide a key from a search.
+func listKeyFileNames(fileNames ...string) (names []string) {
+	for _, name := range fileNames {
+		names = append(names, name+NextKeySuffix)
+	}
+	return append(names, fileNames...)
+}
+
+func (d *Directory) searchKeyFiles(publicKey Hex32, maxWait time.Duration, fileNames ...string) (_ ed25519.PrivateKey, readError error) {
+	for _, name := range listKeyFileNames(fileNames...) {
+		file, err := readOptionalKeyFile(filepath.Join(d.Path, name))
+		if file == nil || file.isProtected() && file.publicKey != publicKey.String() {
+			readError = cmp.Or(readError, err)
 			continue
 		}
 		key, err := d.GetKeyStore().openPrivateKey(file, maxWait)
 		if err == nil && GetPublicKey(key) == publicKey {
 			return key, nil
 		}
-		if errors.Is(err, ErrKeyCommand) {
-			commandError = err
+		if !errors.Is(err, errKeyLoading) {
+			readError = cmp.Or(err, readError)
 		}
 	}
-	return nil, commandError
+	return nil, readError
+}
+
+// ReadOptionalKey returns the key in the directory's file with fileName, or nil if the directory has no such entry.
+func (d *Directory) ReadOptionalKey(fileName string) (ed25519.PrivateKey, error) {
+	file, err := readOptionalKeyFile(filepath.Join(d.Path, fileName))
+	if file == nil {
+		return nil, err
+	}
+	return d.GetKeyStore().openPrivateKey(file, unlimitedWait)
+}
+
+// readOptionalKeyFile returns nil if path does not exist. A link to a missing file is an error, since its volume may return.
+func readOptionalKeyFile(path string) (*keyFile, error) {
+	file, err := readKeyFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	if _, linkError := os.Readlink(path); linkError == nil {
+		return nil, fmt.Errorf("%s is a link that cannot be followed: %w", path, err)
+	}
+	return nil, nil
 }
 
 // ReadCurrentKey returns the result of readKey, such as (*Directory).ReadGatewayKey, with a directory whose epochs list

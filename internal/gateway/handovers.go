@@ -17,64 +17,50 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// handoverInterval is the time between two checks of the gateway's key.
-const handoverInterval = 250 * time.Millisecond
+const (
+	// handoverInterval is the time between two checks of the gateway's key.
+	handoverInterval = 250 * time.Millisecond
+	// rotationGracePeriod is how long the gateway leaves a handover to a "keys rotate" in its own directory.
+	rotationGracePeriod = 10 * time.Second
+)
 
-// earlierKey is a gateway key that the gateway has had.
+// earlierKey is a key that the gateway has had, and that the current one may not open yet.
 type earlierKey struct {
-	envelope.NumberedKey
+	key ed25519.PrivateKey
+	// replacementTime is when the gateway found that it uses another key.
+	replacementTime time.Time
 	// wasMissing means that the previous check has found no handover of the key. Its replicas may have been stale.
 	wasMissing bool
 }
 
-// keepKeysHandedOver hands over each key that a rotation retires, unless "keys rotate" has. That command cannot if only the
-// gateway's host has the key. A participant has no such host, since gateway.key authorizes its rotation.
+// keepKeysHandedOver hands over each key that a rotation retires, unless "keys rotate" has. That command waits for the
+// gateway if only the gateway's host has the key.
 func (g *Gateway) keepKeysHandedOver(ctx context.Context, report func(error)) {
-	if g.reader.IsParticipant() {
-		return
-	}
 	var pending []*earlierKey
-	// A gateway that starts before gateway.key.next has been renamed never uses the key in gateway.key.
-	previous := g.readInstalledKey(ctx, report)
-	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, handoverInterval) {
-		current := g.client.GetPrivateKey()
-		committee := g.client.GetEpochs().Latest()
-		if !current.Equal(previous) {
-			earlier, isListed := findNumberedKey(committee, previous)
-			if isListed && committee.IsKeyRetired(protocol.KeyID(earlier.Number)) && committee.Version >= payment.CompactVersion {
-				pending = append(pending, &earlierKey{NumberedKey: earlier})
+	addKey := func(key ed25519.PrivateKey) {
+		pending = append(pending, &earlierKey{key: key, replacementTime: time.Now()})
+	}
+	current := g.client.GetPrivateKey()
+	for hasReadFile := false; ctx.Err() == nil; _ = wait.Sleep(ctx, handoverInterval) {
+		var readError, handoverError error
+		if !hasReadFile {
+			// A gateway that starts before gateway.key.next has been renamed never uses the key in gateway.key.
+			var installed ed25519.PrivateKey
+			installed, readError = g.directory.ReadOptionalKey(config.GatewayKeyFileName)
+			hasReadFile = readError == nil
+			if installed != nil && !installed.Equal(current) {
+				addKey(installed)
 			}
-			previous = current
 		}
-		if len(pending) == 0 || g.isRotatingInDirectory() {
-			continue
+		if latest := g.client.GetPrivateKey(); !latest.Equal(current) {
+			addKey(current)
+			current = latest
 		}
-		var err error
-		pending, err = g.handOverMissingKeys(ctx, committee, pending, current)
-		report(err)
-	}
-}
-
-// readInstalledKey returns the key in gateway.key, or nil without that file. It retries a failing key command until ctx ends.
-func (g *Gateway) readInstalledKey(ctx context.Context, report func(error)) ed25519.PrivateKey {
-	defer report(nil)
-	for {
-		key, err := config.ReadPrivateKey(filepath.Join(g.directory.Path, config.GatewayKeyFileName))
-		if !errors.Is(err, config.ErrKeyCommand) || wait.Sleep(ctx, handoverInterval) != nil {
-			return key
+		if len(pending) > 0 && (time.Since(pending[0].replacementTime) > rotationGracePeriod || !g.isRotatingInDirectory()) {
+			pending, handoverError = g.handOverMissingKeys(ctx, pending, current)
 		}
-		report(err)
+		report(errors.Join(readError, handoverError))
 	}
-}
-
-// findNumberedKey accepts a nil key.
-func findNumberedKey(committee *protocol.Committee, key ed25519.PrivateKey) (_ envelope.NumberedKey, isListed bool) {
-	if key == nil {
-		return envelope.NumberedKey{}, false
-	}
-	publicKey := config.GetPublicKey(key)
-	index := slices.IndexFunc(committee.ClientKeys, func(listed protocol.ClientKey) bool { return config.Hex32(listed.PublicKey) == publicKey })
-	return envelope.NumberedKey{Number: payment.KeyNumber(index), Key: key}, index >= 0
 }
 
 // isRotatingInDirectory reports whether "keys rotate" may be about to hand over. It installs the next client key afterwards.
@@ -83,37 +69,67 @@ func (g *Gateway) isRotatingInDirectory() bool {
 	return err == nil
 }
 
-// handOverMissingKeys returns those of pending for which it has not found a handover.
-func (g *Gateway) handOverMissingKeys(ctx context.Context, committee *protocol.Committee, pending []*earlierKey, current ed25519.PrivateKey) ([]*earlierKey, error) {
+// readGatewayKeys returns the keys of the gateway's member.
+func (g *Gateway) readGatewayKeys(ctx context.Context, committee *protocol.Committee) (envelope.GatewayKeys, error) {
+	if !g.reader.IsParticipant() {
+		return envelope.ListGatewayKeys(committee, g.member, nil), nil
+	}
+	page, err := g.reader.ReadParticipants(ctx, committee.GetParticipantIndex(g.member), 1)
+	if err != nil || len(page.Entries) == 0 {
+		return nil, err
+	}
+	return envelope.ListGatewayKeys(committee, g.member, page.Entries[0]), nil
+}
+
+// handOverMissingKeys returns those of pending that precede current, and for which it has not found a handover.
+func (g *Gateway) handOverMissingKeys(ctx context.Context, pending []*earlierKey, current ed25519.PrivateKey) ([]*earlierKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	var stored []payment.KeyHandover
-	response, err := g.reader.QueryAgreedAnswer(ctx, payment.AppendQueryHandovers(nil))
-	if err == nil {
-		stored, err = payment.DecodeHandovers(response)
+	committee := g.client.GetEpochs().Latest()
+	if committee.Version < payment.CompactVersion {
+		return nil, nil // No envelope names a key that was retired before that version.
 	}
+	keys, err := g.readGatewayKeys(ctx, committee)
+	if err != nil {
+		return pending, err
+	}
+	currentIndex := keys.FindIndex(current)
+	if currentIndex < 0 {
+		return pending, errors.New("the replicas do not list the gateway's current key yet")
+	}
+	stored, err := envelope.QueryHandovers(func(query []byte) ([]byte, error) { return g.reader.QueryAgreedAnswer(ctx, query) })
 	if err != nil {
 		return pending, fmt.Errorf("read the handovers: %w", err)
 	}
+	recipient := envelope.NumberedKey{Number: keys[currentIndex].Number, Key: current}
+	retired := keys[:currentIndex]
 	pending = slices.DeleteFunc(pending, func(earlier *earlierKey) bool {
-		return slices.ContainsFunc(stored, func(handover payment.KeyHandover) bool { return handover.Key == earlier.Number })
+		index := retired.FindIndex(earlier.key)
+		return index < 0 || envelope.IsHandedOver(committee.ClusterID, stored, &retired[index], recipient)
 	})
-	recipient, _ := findNumberedKey(committee, current) // The client uses only listed keys.
 	for _, earlier := range pending {
 		if !earlier.wasMissing {
 			earlier.wasMissing = true
 			continue
 		}
-		reply, err := g.client.Submit(ctx, payment.AppendHandOverKey(nil, envelope.NewHandover(committee.ClusterID, earlier.NumberedKey, recipient)))
-		if err != nil {
-			return pending, fmt.Errorf("hand over gateway key %d: %w", earlier.Number, err)
+		numbered := envelope.NumberedKey{Number: retired[retired.FindIndex(earlier.key)].Number, Key: earlier.key}
+		if err := g.submitHandover(ctx, envelope.NewHandover(committee.ClusterID, numbered, recipient)); err != nil {
+			return pending, fmt.Errorf("hand over gateway key %d: %w", numbered.Number, err)
 		}
-		g.reader.RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
-		if result, _ := payment.DecodeResult(reply.Results[0]); result.Reason != payment.ReasonNone {
-			_ = wait.Sleep(ctx, handoverTimeout) // The ledger will refuse it again until the next rotation.
-			return pending, fmt.Errorf("hand over gateway key %d: the ledger's reason is %q", earlier.Number, result.Reason)
-		}
-		g.logger.Info("gateway has handed over its previous key", "key", earlier.Number)
 	}
 	return pending, nil
+}
+
+func (g *Gateway) submitHandover(ctx context.Context, handover payment.KeyHandover) error {
+	reply, err := g.client.Submit(ctx, payment.AppendHandOverKey(nil, handover))
+	if err != nil {
+		return err
+	}
+	g.reader.RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
+	if result, _ := payment.DecodeResult(reply.Results[0]); result.Reason != payment.ReasonNone {
+		_ = wait.Sleep(ctx, handoverTimeout) // The ledger will refuse it again until the next rotation.
+		return fmt.Errorf("the ledger's reason is %q", result.Reason)
+	}
+	g.logger.Info("gateway has handed over its previous key", "key", handover.Key)
+	return nil
 }

@@ -5,13 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/envelope"
-	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/payment"
@@ -30,7 +28,7 @@ func (m *Member) HandOverKey(ctx context.Context, earlier ed25519.PrivateKey) er
 		}
 		key, isListed = m.findKeyNumber(earlier)
 	}
-	current, err := m.directory.LoadKey(m.getOwnKeys().GatewayKey)
+	current, err := m.directory.LoadGatewayKey(m.getOwnKeys().GatewayKey)
 	switch {
 	case err != nil:
 		return err
@@ -46,29 +44,35 @@ func (m *Member) HandOverKey(ctx context.Context, earlier ed25519.PrivateKey) er
 		// The X25519 form of a key is its signing scalar, so a handover of client.key would let a gateway vote.
 		return fmt.Errorf("%w: it is in force, expected a retired gateway key", errHandoverRefused)
 	}
-	connection, err := m.openGatewayClient(current)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
 	currentKey, _ := m.findKeyNumber(current)
 	handover := envelope.NewHandover(committee.ClusterID, envelope.NumberedKey{Number: key, Key: earlier}, envelope.NumberedKey{Number: currentKey, Key: current})
-	reply, err := connection.Submit(ctx, payment.AppendHandOverKey(nil, handover))
+	reply, err := m.submitAsGateway(ctx, current, payment.AppendHandOverKey(nil, handover))
 	if err != nil {
 		return fmt.Errorf("hand over gateway key %d: %w", key, err)
 	}
+	m.client.GetReader().RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
 	if result, err := payment.DecodeResult(reply.Results[0]); err != nil || result.Reason != payment.ReasonNone {
 		return fmt.Errorf("%w: the ledger's reason is %q", errHandoverRefused, result.Reason)
 	}
 	return nil
 }
 
-// openGatewayClient returns a client that signs with key, the member's current gateway key.
-func (m *Member) openGatewayClient(key ed25519.PrivateKey) (*client.Client, error) {
+// submitAsGateway signs instruction with key, the member's current gateway key.
+func (m *Member) submitAsGateway(ctx context.Context, key ed25519.PrivateKey, instruction []byte) (_ client.Result, err error) {
+	var connection *client.Client
 	if m.directory.IsParticipant() {
-		return client.OpenParticipant(m.directory, config.GatewayKeyFileName)
+		// A participant with two gateways may have only one more connection to each replica.
+		m.client.Close()
+		defer func() { err = errors.Join(err, m.reopenParticipantClient(m.client.GetPrivateKey())) }()
+		connection, err = client.NewParticipant(m.directory, protocol.GatewayKeySlot, key)
+	} else {
+		connection, err = client.New(m.directory.Cluster.WithEpochs(m.GetEpochs()), key)
 	}
-	return client.New(m.directory.Cluster.WithEpochs(m.GetEpochs()), key)
+	if err != nil {
+		return client.Result{}, err
+	}
+	defer connection.Close()
+	return connection.Submit(ctx, instruction)
 }
 
 // findKeyNumber searches the committee, the member's own keys and the result of the latest ReadParticipants.
@@ -88,29 +92,4 @@ func (m *Member) findKeyNumber(key ed25519.PrivateKey) (_ payment.KeyNumber, exi
 		}
 	}
 	return 0, false
-}
-
-// LacksKeyToHandOver reports whether a rotation would retire a gateway key that opens envelopes, and that is not in the directory.
-func (m *Member) LacksKeyToHandOver() bool {
-	_, currencyError := paymentconfig.GetCurrency(m.directory.Cluster)
-	hasEnvelopes := currencyError == nil && m.GetEpochs().Latest().Version >= payment.CompactVersion
-	key, loadError := m.directory.LoadKey(m.getOwnKeys().GatewayKey)
-	return hasEnvelopes && key == nil && loadError == nil
-}
-
-// handOverInstalledKey precedes the replacement of gateway.key. A refusal must not keep a leaked key from being rotated, and
-// leaves the key in the member's backup.
-func (m *Member) handOverInstalledKey(ctx context.Context) error {
-	installed, readError := config.ReadPrivateKey(filepath.Join(m.directory.Path, config.GatewayKeyFileName))
-	if errors.Is(readError, config.ErrKeyCommand) {
-		return readError
-	}
-	_, currencyError := paymentconfig.GetCurrency(m.directory.Cluster)
-	if hasPaymentKey := readError == nil && currencyError == nil; !hasPaymentKey {
-		return nil
-	}
-	if err := m.HandOverKey(ctx, installed); !errors.Is(err, errHandoverRefused) {
-		return err
-	}
-	return nil
 }

@@ -27,6 +27,10 @@ const (
 // Member is a connection to the cluster with the keys of one replica directory. It needs no running replica
 // of its own. It is not safe for concurrent use.
 type Member struct {
+	// AllowsMissingHandover lets a rotation retire a gateway key that the directory lacks, without waiting for its handover.
+	// The private details of earlier payments are then unreadable until HandOverKey gets that key.
+	AllowsMissingHandover bool
+
 	directory *config.Directory
 	client    *client.Client
 	// participants is the result of the latest ReadParticipants.

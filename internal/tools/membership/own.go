@@ -49,6 +49,9 @@ func (m *Member) PrepareKeys(ctx context.Context) error {
 	if _, err := m.installKeys(ctx); err != nil {
 		return err
 	}
+	if err := m.checkGatewayKey(true); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(m.getMarkerPath()); err != nil {
 		return err
 	}
@@ -59,9 +62,10 @@ func (m *Member) PrepareKeys(ctx context.Context) error {
 func (m *Member) getMarkerPath() string { return filepath.Join(m.directory.Path, unpreparedMarkerName) }
 
 // RotateKeys replaces the member's three keys and returns once the new ones are in force. They are durable
-// before the cluster hears of them, and the old ones stay until a proof of their retirement is durable. After
-// an interruption at any point, another call completes the same rotation. It succeeds only if it has retired every
-// key that was in force before the call, and every next key that an interrupted call has generated.
+// before the cluster hears of them, and the old ones stay until a proof of their retirement is durable and the
+// ledger holds the handover of the gateway key. After an interruption at any point, another call completes the same
+// rotation. It succeeds only if it has retired every key that was in force before the call, and every next key that an
+// interrupted call has generated.
 func (m *Member) RotateKeys(ctx context.Context) error {
 	lock, err := lockKeys(m.directory.Path)
 	if err != nil {
@@ -75,6 +79,9 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 	hasNextKeys := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return config.IsNextKeyFileName(entry.Name()) })
 	isPrepared := hasNextKeys && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == unpreparedMarkerName })
 	installedCount, err := m.installKeys(ctx)
+	if err == nil {
+		err = m.checkGatewayKey(isPrepared)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -152,7 +159,7 @@ func (m *Member) installKeys(ctx context.Context) (installedCount int, _ error) 
 	if err := m.SaveEpochs(); err != nil {
 		return 0, err
 	}
-	if err := m.handOverInstalledKey(ctx); err != nil {
+	if err := m.completeHandover(ctx); err != nil {
 		return 0, err
 	}
 	return m.directory.InstallKeys(current)

@@ -176,12 +176,19 @@ func (m *Member) rotateParticipantKeys(ctx context.Context, change *governance.C
 	if err != nil {
 		return fmt.Errorf("the rotation is saved, but the replicas do not accept the new key yet: %w", err)
 	}
-	m.client.Close()
-	m.directory.Cluster = cluster
-	next, err := client.OpenParticipant(m.directory, config.ClientKeyFileName)
-	if err != nil {
+	if err := m.reopenParticipantClient(newKeys[1]); err != nil {
 		return err
 	}
-	m.client = next
 	return m.loadOwnEntry(ctx)
+}
+
+// reopenParticipantClient replaces m.client by one with the client key key.
+func (m *Member) reopenParticipantClient(key ed25519.PrivateKey) error {
+	m.client.Close()
+	m.directory.Cluster = m.directory.Cluster.WithEpochs(m.GetEpochs())
+	next, err := client.NewParticipant(m.directory, 0, key)
+	if err == nil {
+		m.client = next
+	}
+	return err
 }
