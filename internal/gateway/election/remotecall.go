@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/application"
@@ -117,11 +118,25 @@ func (r *remoteCall) decodeToken(credential string) dispatch.FencingToken {
 	return dispatch.FencingToken{}
 }
 
+// errStandbyOutdated refuses a standby of v0.4.0, which answers a lookup with null if it cannot decode the payment.
+var errStandbyOutdated = errors.New("release v0.4.0 cannot decode the payments of protocol version 5; upgrade this standby, or use another gateway")
+
+func hasCompactRecord(outcome dispatch.Outcome) bool {
+	var decoded payment.Instruction
+	return outcome.Record != nil && decoded.Decode(outcome.Record.Instruction) == nil && decoded.Version >= payment.CompactVersion
+}
+
 func (r *StandbyRequest) serveRemoteCall(received *probe, isAdmitted bool) {
 	var outcomes []dispatch.Outcome
 	err := dispatch.ErrOverloaded
-	if isAdmitted {
+	if r.elector.getVersion() >= payment.CompactVersion {
+		err = errStandbyOutdated
+	} else if isAdmitted {
 		outcomes, err = r.executeRemoteCall(r.request.Context(), received)
+	}
+	// The activation may have happened during the call, or before this gateway has learned of it.
+	if slices.ContainsFunc(outcomes, hasCompactRecord) {
+		err = errStandbyOutdated
 	}
 	response := r.newProbeResponse()
 	stale, isStale := errors.AsType[*dispatch.StaleError](err)

@@ -11,7 +11,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -260,8 +262,26 @@ func serveEscapedPath(mux *http.ServeMux, writer http.ResponseWriter, request *h
 	defer body.limitDiscarding()
 	routed := *request
 	routed.Body = body
-	routed.URL = &url.URL{Path: request.URL.EscapedPath(), RawQuery: request.URL.RawQuery}
+	routed.URL = &url.URL{Path: normalizePath(request.URL.EscapedPath()), RawQuery: request.URL.RawQuery}
 	mux.ServeHTTP(writer, &routed)
+}
+
+// normalizePath returns a path that http.ServeMux does not redirect, since the redirect would escape a payment ID again. It
+// drops the empty segment after a base URL with a trailing slash. A dot segment is escaped, so that it removes no other.
+func normalizePath(escapedPath string) string {
+	if path.Clean(escapedPath) == escapedPath {
+		return escapedPath
+	}
+	segments := strings.FieldsFunc(escapedPath, func(character rune) bool { return character == '/' })
+	for index, segment := range segments {
+		if segment == "." || segment == ".." {
+			segments[index] = strings.Repeat("%2E", len(segment))
+		}
+	}
+	if strings.HasSuffix(escapedPath, "/") {
+		segments = append(segments, "")
+	}
+	return "/" + strings.Join(segments, "/")
 }
 
 func getPathValue(request *http.Request, name string) string {
