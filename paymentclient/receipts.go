@@ -1,6 +1,7 @@
 package paymentclient
 
 import (
+	"cmp"
 	"context"
 
 	"mirova.example/viewsync/internal/config"
@@ -28,8 +29,11 @@ func (c *Client) GetReceipt(ctx context.Context, sequence uint64, index int) (*R
 // ErrRetiredSigners means that a known later epoch has retired keys that signed a receipt or day report. Get it again.
 var ErrRetiredSigners = query.ErrRetiredSigners
 
+// ErrNotFinal means that a receipt shows a refusal that used up no ID, so the payment may have settled at another position.
+var ErrNotFinal = receipt.ErrNotFinal
+
 // VerifyReceipt checks document offline against the genesis cluster.toml at clusterPath. It knows of keys that were
-// retired after document.Epoch only from an epochs.bin beside that file. The error may be ErrRetiredSigners.
+// retired after document.Epoch only from an epochs.bin beside that file. The error may be ErrRetiredSigners or ErrNotFinal.
 func VerifyReceipt(clusterPath string, document *Receipt) error {
 	cluster, err := config.LoadCluster(clusterPath)
 	if err != nil {
@@ -43,5 +47,5 @@ func VerifyReceipt(clusterPath string, document *Receipt) error {
 	if err != nil {
 		return err
 	}
-	return document.CheckSigners(epochs)
+	return cmp.Or(document.CheckSigners(epochs), document.CheckFinal())
 }

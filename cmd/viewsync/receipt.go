@@ -94,6 +94,9 @@ is 3, and "viewsync receipt get" reissues the receipt.`,
 			if err != nil {
 				return err
 			}
+			if err := verified.CheckFinal(); err != nil {
+				return err
+			}
 			attested := verified.Payment
 			outcome := attested.Status
 			if attested.Reason != "" {
@@ -103,9 +106,6 @@ is 3, and "viewsync receipt get" reissues the receipt.`,
 				"Valid: %d replicas attest that payment %q of member %d, %s %s from %q to %q, was %s at sequence %d, index %d.\n",
 				len(verified.Signatures), attested.ID, attested.Member, attested.Amount, attested.Currency,
 				attested.Debtor, attested.Creditor, outcome, attested.Sequence, attested.Index)
-			if !verified.IsFinal() {
-				fmt.Fprintln(command.OutOrStdout(), "Not final: this refusal used up no ID, so the payment may have settled at another position.")
-			}
 			if !attested.Time.IsZero() {
 				fmt.Fprintf(command.OutOrStdout(), "Time: %s\n", attested.Time.Format(time.RFC3339Nano))
 			}

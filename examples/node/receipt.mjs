@@ -23,6 +23,12 @@ const REASONS = [
   "ambiguous_original", "cancelled", "expired", "wrong_envelope_key", "unreadable_envelope", "reserved",
   "rejected_by_payee", "payee_offline", "reservation_limit", "invalid_deadline",
 ];
+// After these reasons the same ID can still settle, or has an outcome elsewhere.
+const PROVISIONAL_REASONS = [
+  "duplicate_id", "malformed_instruction", "not_paying_session", "future_date", "expired_date", "return_exceeds_original",
+  "unknown_original", "ambiguous_original", "wrong_envelope_key", "unreadable_envelope", "reserved",
+];
+const UNFENCED_TAG = 131, BANK_CODE_FORM = 224, NOT_FINAL = "the result is not a final outcome";
 // Each country of a packed IBAN, with the length of its IBANs.
 const IBAN_FORMATS = `AD24 AE23 AL28 AT20 AZ28 BA20 BE16 BG22 BH22 BI27 BR29 BY28 CH21 CR22 CY28 CZ24 DE22 DJ27 DK18 DO28 EE20 EG29 ES24
   FI18 FK18 FO18 FR27 GB22 GE22 GI23 GL18 GR27 GT28 HN28 HR21 HU28 IE22 IL23 IQ23 IS26 IT27 JO30 KW30 KZ20 LB28 LC32
@@ -177,15 +183,24 @@ function readDigits(reader, digitCount) {
 
 function readPackedAccount(reader) {
   const form = reader.readNumber(1);
-  if (form === 224) return reader.readText(reader.readNumber(1));
+  if (form === BANK_CODE_FORM) return reader.readText(reader.readNumber(1));
   if (form === 225) return readIdentifier(reader);
   const format = IBAN_FORMATS[form % 112], country = format.slice(0, 2);
   const prefix = form < 112 ? "" : reader.readText(reader.readNumber(1));
   const digitCount = Number(format.slice(2)) - 4 - prefix.length;
   const lowDigits = readDigits(reader, Math.min(digitCount, 16));
   const bban = prefix + readDigits(reader, Math.max(digitCount - 16, 0)) + lowDigits;
-  const number = BigInt([...`${bban}${country}00`].map((character) => parseInt(character, 36)).join(""));
-  return country + String(98n - (number % 97n)).padStart(2, "0") + bban;
+  return country + String(98n - computeIbanRemainder(`${country}00${bban}`)).padStart(2, "0") + bban;
+}
+
+function computeIbanRemainder(iban) {
+  return BigInt([...iban.slice(4), ...iban.slice(0, 4)].map((character) => parseInt(character, 36)).join("")) % 97n;
+}
+
+// The bank identifier follows the check digits, in Italy and San Marino after one letter.
+function isIbanUnderBankCode(iban, code) {
+  const isValid = /^[A-Z]{2}\d\d[A-Z\d]{11,30}$/.test(iban) && computeIbanRemainder(iban) === 1n;
+  return isValid && iban.startsWith(code.slice(0, 2)) && iban.startsWith(code.slice(2), /^(IT|SM)/.test(code) ? 5 : 4);
 }
 
 function decodePrivateFields(plaintext) {
@@ -249,11 +264,15 @@ function decodeInstruction(cluster, data, envelopeKey) {
   }
   const isCompact = flags < 128, compactFlags = isCompact ? flags : 0;
   if (isCompact) flags = (compactFlags & 1) | (compactFlags & 16 ? reader.readNumber(1) : 0);
-  const readAccount = isCompact ? readPackedAccount : readIdentifier;
+  const isBankCode = {};
+  const readAccount = (name) => {
+    isBankCode[name] = isCompact && data[reader.offset] === BANK_CODE_FORM;
+    return isCompact ? readPackedAccount(reader) : readIdentifier(reader);
+  };
   payment.amount = formatSigned(reader.readVarint());
   payment.id = compactFlags & 2 ? readUuid(reader) : readIdentifier(reader);
-  payment.debtor = payment.purpose === "funding" ? "" : readAccount(reader);
-  payment.creditor = payment.purpose === "defunding" ? "" : readAccount(reader);
+  payment.debtor = payment.purpose === "funding" ? "" : readAccount("debtor");
+  payment.creditor = payment.purpose === "defunding" ? "" : readAccount("creditor");
   if (flags & 1) payment.date = new Date(Number(reader.readLittleEndian(2)) * 86_400_000).toISOString().slice(0, 10);
   if (flags & 2) payment.expected_creditor_member = Number(reader.readLittleEndian(2));
   ["uetr", "end_to_end_id", "instruction_id", "transaction_id"].forEach((name, index) => {
@@ -264,33 +283,45 @@ function decodeInstruction(cluster, data, envelopeKey) {
   if (compactFlags & 8) payment.expires_at = formatTime(reader.readLittleEndian(6) * 1_000_000n);
   if (!(compactFlags & 4)) return { ...payment, ...decodePrivateFields(reader.readFixed(reader.remainingSize)) };
   const opened = openEnvelope(reader, transferStart, envelopeKey);
-  // The envelope may only complete a bank code to an IBAN. The code follows the check digits, in Italy and San Marino after one letter.
-  for (const name of ["debtor", "creditor"].filter((name) => name in opened)) {
-    const code = payment[name], iban = opened[name];
-    assert(iban.startsWith(code.slice(0, 2)) && iban.startsWith(code.slice(2), /^(IT|SM)/.test(code) ? 5 : 4), `${name} is not under ${code}`);
+  for (const name of ["debtor", "creditor"]) {
+    if (name in opened) {
+      assert(isBankCode[name] && isIbanUnderBankCode(opened[name], payment[name]), `${name} is no IBAN under the bank code of the payment`);
+    } else {
+      assert(!isBankCode[name] || opened.envelope === "sealed" || payment.purpose === "return", `the envelope lacks the IBAN of ${name}`);
+    }
   }
   assert(!("instruction_id" in opened) || payment.purpose === "return", "only the envelope of a return has instruction_id");
   return { ...payment, ...opened };
 }
 
-function decodeResult(data, isDecision) {
+// Throws unless the result is the final outcome of transfer, which instruction encodes.
+function decodeResult(data, instruction, transfer) {
+  const isDecision = instruction[0] === DECISION_TAG;
   const reader = new ByteReader(data), fields = { 129: 0, 130: 0 };
   if (data[0] < 128) Object.assign(fields, { 129: reader.readNumber(1), 130: Number(reader.readLittleEndian(reader.remainingSize)) });
   while (reader.remainingSize > 1 && data[reader.offset] !== TRAILER_TAG) fields[reader.readNumber(1)] = Number(reader.readVarint());
-  assert(REASONS[fields[129]] !== "reserved" && isDecision === 176 in fields, "the result is not a final outcome");
-  const outcome = fields[129] === 0
-    ? { status: "settled", creditor_member: fields[130] }
-    : { status: fields[129] === 11 ? "unknown" : "rejected", reason: REASONS[fields[129]] };
+  const reason = REASONS[fields[129]];
+  assert(reason !== undefined && !PROVISIONAL_REASONS.includes(reason) && isDecision === 176 in fields, NOT_FINAL);
+  assert(!(transfer.id.startsWith(" refusal ") && Number(transfer.amount) === 0), "the instruction is the record of a refusal");
+  if (UNFENCED_TAG in fields) {
+    const isCancellation = [CANCELLATION_TAG, EXPIRY_TAG].includes(instruction[0]) || hasCancellationMarker(transfer);
+    const isRefusedLiquidity = ["funding", "defunding"].includes(transfer.purpose) && reason === "not_authorized";
+    assert(!isCancellation && !isRefusedLiquidity, NOT_FINAL);
+  }
+  const outcome = fields[129] === 0 ? { status: "settled", creditor_member: fields[130] } : { status: "rejected", reason };
   if (!isDecision) return outcome;
   if (179 in fields) outcome.payee_reason = String.fromCharCode(...[0, 8, 16, 24].map((shift) => (fields[179] >>> shift) & 255));
   return { ...outcome, creditor_member: fields[130], member: fields[178] ?? 0, reservation: { sequence: fields[176], index: fields[177] ?? 0 } };
 }
 
+function hasCancellationMarker({ amount, expected_creditor_member: marker }) {
+  return amount.startsWith("-") && marker >= CANCELLATION_MARKER && marker <= CANCELLATION_MARKER + MAX_MEMBER_COUNT;
+}
+
 // Returns the cancelled payment if transfer is a cancellation of protocol version 4, and otherwise transfer.
 function restoreCancelledPayment(transfer) {
   const { expected_creditor_member: marker, ...cancelled } = transfer;
-  const hasMarker = marker >= CANCELLATION_MARKER && marker <= CANCELLATION_MARKER + MAX_MEMBER_COUNT;
-  if (!hasMarker || !transfer.amount.startsWith("-") || transfer.reason !== "invalid_amount") return transfer;
+  if (!hasCancellationMarker(transfer) || transfer.reason !== "invalid_amount") return transfer;
   if (marker > CANCELLATION_MARKER) cancelled.expected_creditor_member = marker - CANCELLATION_MARKER - 1;
   return { ...cancelled, amount: transfer.amount.slice(1), reason: "cancelled" };
 }
@@ -354,7 +385,8 @@ export function verifyReceipt(cluster, text) {
     }),
   }, (_, f) => f + 1);
 
-  const signed = { sequence, index, member, currency: cluster.currency, ...decodeInstruction(cluster, instruction, envelope_key), ...decodeResult(result, instruction[0] === DECISION_TAG) };
+  const transfer = decodeInstruction(cluster, instruction, envelope_key);
+  const signed = { sequence, index, member, currency: cluster.currency, ...transfer, ...decodeResult(result, instruction, transfer) };
   if (time !== 0n) signed.time = formatTime(time);
   assert.deepEqual(payment, payment.reason === "cancelled" ? restoreCancelledPayment(signed) : signed);
   return payment;

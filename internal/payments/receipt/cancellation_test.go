@@ -49,7 +49,7 @@ func TestReceiptsThatOnlyEarlierReleasesIssueStillVerify(t *testing.T) {
 		isFinal     bool
 	}{{cancellation, payment.ReasonInvalidAmount, true}, {encodeRent(t), payment.ReasonFutureDate, false}} {
 		document := issueEntryReceipt(t, chain, test.instruction, payment.Result{Reason: test.reason}, decodeLiteralEntry)
-		requireValidity(t, chain.Genesis, document, true)
+		requireValidity(t, chain.Genesis, document, test.isFinal)
 		decoded, err := Read(strings.NewReader(document), chain.Genesis)
 		require.NoError(t, err)
 		_, err = decoded.Verify(protocol.NewEpochs(chain.Genesis), euro)

@@ -20,14 +20,20 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// verifyWithNode runs the verifier of examples/node, which shares no code with this package.
-func verifyWithNode(t *testing.T, genesis *protocol.Committee, document string) error {
+// writeClusterFile returns the path of a file with the keys that the verifier of examples/node reads.
+func writeClusterFile(t *testing.T, genesis *protocol.Committee) string {
 	cluster := fmt.Sprintf("fingerprint = %q\ncurrency = \"EUR\"\nformat_version = %d\n", genesis.ClusterID, genesis.Version)
 	for _, member := range genesis.Members {
 		cluster += fmt.Sprintf("replica_key = \"%x\"\n", member.ReplicaKey[:])
 	}
-	clusterPath, documentPath := filepath.Join(t.TempDir(), "cluster.toml"), filepath.Join(t.TempDir(), "receipt.json")
-	require.NoError(t, os.WriteFile(clusterPath, []byte(cluster), 0o600))
+	path := filepath.Join(t.TempDir(), "cluster.toml")
+	require.NoError(t, os.WriteFile(path, []byte(cluster), 0o600))
+	return path
+}
+
+// verifyWithNode runs the verifier of examples/node, which shares no code with this package.
+func verifyWithNode(t *testing.T, genesis *protocol.Committee, document string) error {
+	clusterPath, documentPath := writeClusterFile(t, genesis), filepath.Join(t.TempDir(), "receipt.json")
 	require.NoError(t, os.WriteFile(documentPath, []byte(document), 0o600))
 	if output, err := exec.CommandContext(t.Context(), "node", "../../../examples/node/receipt.mjs", clusterPath, documentPath).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)

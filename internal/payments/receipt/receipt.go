@@ -81,6 +81,17 @@ func (r *Receipt) Verify(known *protocol.Epochs, currency payment.Currency) (epo
 // v0.4.0 also issued receipts for a refusal such as future_date, after which the same ID can settle.
 func (r *Receipt) IsFinal() bool { return !r.isProvisional }
 
+// ErrNotFinal means that a receipt is genuine, and that its payment may have another outcome at another position.
+var ErrNotFinal = errors.New("the receipt is not final: its refusal used up no ID, so the payment may have settled at another position")
+
+// CheckFinal returns ErrNotFinal unless IsFinal is true.
+func (r *Receipt) CheckFinal() error {
+	if r.IsFinal() {
+		return nil
+	}
+	return fmt.Errorf("payment %q was refused with %s: %w", r.Payment.ID, r.Payment.Reason, ErrNotFinal)
+}
+
 // showsPayment compares every field with signed, which may be nil. Each value has one spelling.
 func (r *Receipt) showsPayment(signed *api.OrderedPayment) bool {
 	return signed != nil && query.HaveEqualJSON(&r.Payment, new(omitBusinessDay(*signed)))

@@ -62,8 +62,10 @@ func verifyDocument(committee *protocol.Committee, document string) error {
 	if err != nil {
 		return err
 	}
-	_, err = receipt.Verify(protocol.NewEpochs(committee), euro)
-	return err
+	if _, err := receipt.Verify(protocol.NewEpochs(committee), euro); err != nil {
+		return err
+	}
+	return receipt.CheckFinal()
 }
 
 // listTamperedValues returns every variant of a JSON value in which one leaf is changed or one member
