@@ -71,8 +71,10 @@ func (f fixtureFile) formatContent(accounts []string) []byte {
 </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`, f.name, debtor, creditor, f.name[0])
 	}
 	content := []byte("id,debtor,creditor,amount,reference\n")
+	reference := longestReference // Only the first row has one, because an encrypted reference does not compress.
 	for index := range 300 {
-		content = fmt.Appendf(content, "%s-%d,%s,%s,%d.00,%s\n", f.name, index, debtor, creditor, f.member+1, longestReference)
+		content = fmt.Appendf(content, "%s-%d,%s,%s,%d.00,%s\n", f.name, index, debtor, creditor, f.member+1, reference)
+		reference = ""
 	}
 	return fmt.Appendf(content, "%s-rejected,%s,%s,99999999.00,\n", f.name, debtor, creditor)
 }
@@ -97,7 +99,7 @@ func createFixtureCluster(t *testing.T, kind string) *localcluster.Cluster {
 		}
 		accountsFlag = "--accounts=" + writeTemporaryFile(t, string(rows))
 	}
-	runProgram(t, *fixtureBinary, "init", "--dir", root, "--replicas=4", accountsFlag, "--checkpoint-bytes=131072",
+	runProgram(t, *fixtureBinary, "init", "--dir", root, "--replicas=4", accountsFlag, "--checkpoint-bytes=16384",
 		"--base-port", strconv.Itoa(reserveBasePort(t, 4)))
 	require.NoError(t, os.Mkdir(filepath.Join(root, "files"), 0o700))
 	for _, files := range [][]fixtureFile{filesBeforeOutage, filesDuringOutage, filesInFlight} {
@@ -109,7 +111,7 @@ func createFixtureCluster(t *testing.T, kind string) *localcluster.Cluster {
 	startAllReplicas(t, cluster)
 	require.NoError(t, cluster.Stop(cluster.ListIDs()...))
 	for _, id := range cluster.ListIDs() { // Only a full segment can be deleted.
-		require.NoError(t, os.Truncate(filepath.Join(config.GetReplicaPath(root, id), "data/store/log/0000000002.log"), 256<<10))
+		require.NoError(t, os.Truncate(filepath.Join(config.GetReplicaPath(root, id), "data/store/log/0000000002.log"), 32<<10))
 	}
 	startAllReplicas(t, cluster)
 	return cluster
@@ -138,10 +140,13 @@ func writeClusterFixture(t *testing.T, kind string) {
 	runAsMember := func(member int, line string) []byte {
 		return getOutput(append(strings.Fields(line), "--dir", config.GetReplicaPath(root, member))...)
 	}
-	// These add an index of incoming payments, an account status, and a decided and an open proposal.
+	// These add an index of incoming payments, an account status, a settlement account, and a decided and an open proposal.
 	runAsMember(1, "return --id return-1 --original-id a.csv-1 --payer 0 0.50")
 	runAsMember(2, "accounts open blocked-2")
 	runAsMember(2, "accounts block blocked-2")
+	if kind == "accounts" {
+		runAsMember(2, "bank-codes map GBNWBK "+fixtureAccounts[kind][2])
+	}
 	for member := range 4 {
 		runAsMember(member, "members propose motion settlement-agent 1")
 	}

@@ -16,7 +16,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// releasedCluster begins as a cluster of the last release. The gateway of member 0 is a process of its own.
+// releasedCluster begins as a cluster of an earlier release. The gateway of member 0 is a process of its own.
 type releasedCluster struct {
 	governedCluster
 	release string
@@ -25,11 +25,16 @@ type releasedCluster struct {
 	killGateway   func()
 }
 
-// startReleasedCluster starts a cluster of the executable VIEWSYNC_RELEASE_BINARY.
+// startReleasedCluster starts a cluster of v0.4.0, the oldest release that runs beside this build.
 func startReleasedCluster(t *testing.T) *releasedCluster {
-	c := &releasedCluster{release: os.Getenv("VIEWSYNC_RELEASE_BINARY"), upgradedFlags: map[int][]string{}}
+	return startClusterOfRelease(t, "VIEWSYNC_RELEASE_BINARY")
+}
+
+// startClusterOfRelease starts a cluster of the executable whose path is in the environment variable variableName.
+func startClusterOfRelease(t *testing.T, variableName string) *releasedCluster {
+	c := &releasedCluster{release: os.Getenv(variableName), upgradedFlags: map[int][]string{}}
 	if c.release == "" {
-		t.Skip("VIEWSYNC_RELEASE_BINARY is not set; see scripts/build-commit")
+		t.Skip(variableName + " is not set; see scripts/build-commit")
 	}
 	t.Parallel()
 	root := filepath.Join(t.TempDir(), "cluster")

@@ -29,7 +29,7 @@ func newVersionCommand() *cobra.Command {
 }
 
 func addVersionLimitFlag(command *cobra.Command, limit *protocol.Version) {
-	const usage = "do not agree to activate a protocol version above this `number`; 4 keeps the way back to v0.4.0"
+	const usage = "do not agree to activate a protocol version above this `number`; 5 keeps the way back to v0.5.0, and 4 to v0.4.0"
 	command.Flags().Func("max-protocol-version", usage, func(text string) error {
 		version, err := strconv.Atoi(text)
 		if err != nil || version < int(protocol.Version4) || version > int(protocol.MaxVersion) {

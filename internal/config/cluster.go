@@ -19,7 +19,7 @@ import (
 
 const (
 	// FormatVersion is the version of new cluster files. A cluster of format n starts at protocol version n.
-	FormatVersion = 5
+	FormatVersion = 6
 	// MaxAccountCount bounds the number of generated accounts.
 	MaxAccountCount = 100_000_000
 

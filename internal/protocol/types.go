@@ -31,11 +31,13 @@ const (
 	Version4 Version = 4
 	// Version5 adds cancellations and refusal records. Release v0.5.0 fixed its rules.
 	Version5 Version = 5
+	// Version6 changes only execution rules, and adds no encoding. It is not released.
+	Version6 Version = 6
 )
 
 // MaxVersion is the highest version that this build supports. Only tests of rolling upgrades change it,
 // at the start of a process.
-var MaxVersion = Version5
+var MaxVersion = Version6
 
 // Epoch numbers the committees of a cluster from 0.
 type Epoch uint32

@@ -35,7 +35,7 @@ const (
 	// versionReadVersion adds payment.KindReadVersion.
 	versionReadVersion = 4
 
-	// Version 5 is not released.
+	// Version 5 is release v0.5.0.
 
 	// versionStoredVersion puts state.version in snapshots. The length of an earlier snapshot implies it.
 	versionStoredVersion = 5

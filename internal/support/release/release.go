@@ -37,10 +37,13 @@ func formatName(moduleVersion string) string {
 	return moduleVersion
 }
 
-// NormalizeName returns the name of a peer's build. Release v0.4.0 was built without a tag, and reports its commit.
+// NormalizeName returns the name of a peer's build. Releases v0.4.0 and v0.5.0 were built without a tag, and report their commits.
 func NormalizeName(reported string) string {
-	if reported == "v0.0.0-20270109114236-36bc78e16105" {
+	switch reported {
+	case "v0.0.0-20270109114236-36bc78e16105":
 		return "v0.4.0"
+	case "v0.5.0-dev.20270110051618-2b459886fbed":
+		return "v0.5.0"
 	}
 	return reported
 }

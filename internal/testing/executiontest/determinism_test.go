@@ -163,6 +163,11 @@ func TestVersion3ExecutesAsItsRelease(t *testing.T) {
 	require.Equal(t, computeHistoryDigest(t, protocol.Version3, "NZST-12NZDT,M9.5.0,M4.1.0/3", noRestart), "6d9f061e53c10962a8b436cccd04493ccb62a81b26647a43e195a8b8f0316cf7")
 }
 
+// The digest is from this test at commit 2b459886. It must never change.
+func TestVersion5ExecutesAsItsRelease(t *testing.T) {
+	require.Equal(t, computeHistoryDigest(t, protocol.Version5, "NZST-12NZDT,M9.5.0,M4.1.0/3", noRestart), "aec020caab8632dbc0fc550080b3fa106b41dc1cba4d8a18fc68c3dcff4c6eca")
+}
+
 func TestExecutionDependsOnNeitherTheProcessNorItsHost(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	defer func(local *time.Location) { time.Local = local }(time.Local)
