@@ -16,10 +16,11 @@ with `TstCode` `T` paid (W1004).
 | Values of several lines | Refused if they also read as rows | The same, unless `--expected-count` is given | Requiring the count for every such value refuses ordinary addresses, so the test for rows inside a value stays |
 | Envelopes | Skipped, with a search for messages in CDATA, Base64, gzip and ZIP | An element without children must be descriptive or checked. The search is deleted, because such text is in an unknown element | Adding only `TstCode` and `NumCTBlk` leaves every other network's test flag |
 
+The rules for the last line and for title dates proved too weak; see [W3012](bugs/w3012-ambiguous-files.md).
+
 ## What remains
 
-- A cut between rows, in a column of whole amounts or in a file of one row leaves a valid file. Only control totals show it, and they do not show a cut ID in a file of one row.
-- `Pay on 25 February` no longer stops a file.
+- A cut between rows leaves a valid file. Only control totals show it.
 - A firm's own envelope needs `--ignore-element` for its header. The name of an element that only contains others is not read.
 - A complete file without a final line break is refused if only its last row has `12.5` for `12.50`, or an empty last value.
 

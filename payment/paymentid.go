@@ -21,7 +21,7 @@ func ValidateNewPaymentID(paymentID string) error {
 	if problem := findSpellingProblem(paymentID); problem != "" {
 		return &FieldError{Field: "id", Problem: problem}
 	}
-	if isMissingValueMarker(paymentID) {
+	if IsMissingValueMarker(paymentID) {
 		return &FieldError{Field: "id", Problem: "marks a missing value, expected a unique ID for each payment"}
 	}
 	return nil
@@ -138,13 +138,13 @@ var (
 
 const (
 	nilUUID = "00000000-0000-0000-0000-000000000000"
-	// maxMarkerSize is the size of the longest case of isMissingValueMarker.
+	// maxMarkerSize is the size of the longest case of IsMissingValueMarker.
 	maxMarkerSize = len("NOTAPPLICABLE")
 )
 
-// isMissingValueMarker reports whether text is what a payment system, database, programming language or
+// IsMissingValueMarker reports whether text is what a payment system, database, programming language or
 // spreadsheet writes for a missing value. It ignores case, word separators and brackets.
-func isMissingValueMarker(text string) bool {
+func IsMissingValueMarker(text string) bool {
 	// A spreadsheet shows #### in a column that is too narrow.
 	if text == nilUUID || strings.Trim(text, "-?#") == "" {
 		return true

@@ -23,3 +23,15 @@ func FuzzReadAccountIDs(f *testing.F) {
 		}
 	})
 }
+
+func TestRowsThatAreNoAccountsAreRefused(t *testing.T) {
+	const accounts = "Account\nSAVINGS-1\n3\nROWS-3\n"
+	options := AccountOptions{Currency: payment.Currency{Code: "EUR", Exponent: 2}}
+	accountIDs, err := ReadAccountIDs(strings.NewReader(accounts), options)
+	require.NoError(t, err)
+	require.Equal(t, strings.Join(accountIDs, " "), "SAVINGS-1 3 ROWS-3")
+	for _, row := range []string{"account", "NULL", "(3 rows)", "3 rows selected.", "(3 row(s) affected)", "+-------+", "Total", "Count: 3"} {
+		_, err := ReadAccountIDs(strings.NewReader(accounts+row+"\n"), options)
+		requireErrorPrefix(t, err, "line 5")
+	}
+}

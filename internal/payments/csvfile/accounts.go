@@ -30,7 +30,7 @@ const (
 var accountColumns = []column{
 	accountColumn:       {name: "account", kind: kindIdentifier, aliases: []string{"accountid", "iban"}},
 	memberColumn:        {name: "member", kind: kindIdentifier, aliases: []string{"memberid"}, isInteger: true},
-	balanceColumn:       {name: "balance", kind: kindNumber, aliases: []string{"openingbalance"}, hasCurrency: true},
+	balanceColumn:       {name: "balance", kind: kindNumber, aliases: []string{"openingbalance"}, hasCurrency: true, isComplete: isCompleteBalance},
 	memberNameColumn:    {name: "member_name", isOptional: true},
 	accountStatusColumn: {name: "status", isOptional: true},
 	currencyColumn,

@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/payment"
 )
 
 // maxHeaderLine is the last line that may hold the header.
@@ -28,6 +29,8 @@ type column struct {
 	isInteger  bool
 	// hasCurrency lets the heading end in a currency, as in "Amount (EUR)".
 	hasCurrency bool
+	// isComplete is set if a shortened value could move other money. It reports whether value cannot be such a one.
+	isComplete func(value string, currency payment.Currency) bool
 }
 
 // currencyColumn is part of every kind of file.

@@ -9,6 +9,7 @@ import (
 	"unicode/utf16"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/payment"
 )
 
 // The functions below find rows of data that would otherwise be read as a title or as a part of a field.
@@ -38,13 +39,30 @@ func (h *header) hasAmount(columns []column, values []string, amountPattern *reg
 	return slices.ContainsFunc(values, decimalAmountPattern.MatchString)
 }
 
-// resemblesRow reports whether text has a number, and a value for each required column, in any order and with any separator.
+var ibanLikePattern = regexp.MustCompile(`(?i)\b[a-z]{2}\d\d(?: ?[a-z\d]{4}){2,7}(?: ?[a-z\d]{1,3})?\b`)
+
+func countIBANs(text string) (count int) {
+	for _, match := range ibanLikePattern.FindAllString(text, -1) {
+		if payment.HasIBANFormat(payment.NormalizeAccountID(match)) {
+			count++
+		}
+	}
+	return count
+}
+
+// resemblesRow reports whether text has two IBANs, or a number and a value for each required column, in any order and with any separator.
 func (h *header) resemblesRow(columns []column, text string) bool {
 	required := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.isOptional })
-	// A spreadsheet pads a title to the width of the header. Commas in such a cell are prose if a space follows each, and no value is an amount.
+	if countIBANs(text) > 1 {
+		return true
+	}
+	// A spreadsheet pads a title to the width of the header. Commas in such a cell are prose if a space follows each, and its values are not those of a row.
 	if len(splitLine(text, h.separator)) == len(h.headings) && h.separator != ',' && strings.Count(text, ",") == strings.Count(text, ", ") {
 		for _, cell := range splitLine(text, h.separator) {
-			if values := strings.Split(cell, ", "); len(values) >= len(required) && h.hasAmount(columns, values, amountLikePattern) {
+			values := strings.Split(cell, ", ")
+			hasOnlySingleWords := strings.Count(cell, " ") == len(values)-1
+			hasWholeAmount := (hasOnlySingleWords || countIBANs(cell) > 0) && slices.ContainsFunc(values, amountLikePattern.MatchString)
+			if len(values) >= len(required) && (hasWholeAmount || h.hasAmount(columns, values, amountLikePattern)) {
 				return true
 			}
 		}

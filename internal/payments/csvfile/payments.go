@@ -32,12 +32,12 @@ const (
 )
 
 var paymentColumns = appendDetailColumns([]column{
-	idColumn:             {name: "id", kind: kindIdentifier, aliases: []string{"paymentid"}},
-	debtorColumn:         {name: "debtor", kind: kindIdentifier, aliases: []string{"debtoraccount", "debtoriban"}},
-	creditorColumn:       {name: "creditor", kind: kindIdentifier, aliases: []string{"creditoraccount", "creditoriban"}},
-	amountColumn:         {name: "amount", kind: kindNumber, hasCurrency: true},
+	idColumn:             {name: "id", kind: kindIdentifier, aliases: []string{"paymentid"}, isComplete: isCompleteID},
+	debtorColumn:         {name: "debtor", kind: kindIdentifier, aliases: []string{"debtoraccount", "debtoriban"}, isComplete: isCompleteAccount},
+	creditorColumn:       {name: "creditor", kind: kindIdentifier, aliases: []string{"creditoraccount", "creditoriban"}, isComplete: isCompleteAccount},
+	amountColumn:         {name: "amount", kind: kindNumber, hasCurrency: true, isComplete: isCompleteAmount},
 	referenceColumn:      {name: "reference", kind: kindText, isOptional: true},
-	dateColumn:           {name: "date", kind: kindIdentifier, aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true},
+	dateColumn:           {name: "date", kind: kindIdentifier, aliases: []string{"settlementdate", "valuedate", "executiondate", "paymentdate", "intrbksttlmdt"}, isOptional: true, isComplete: isCompleteDate},
 	uetrColumn:           {name: "uetr", kind: kindIdentifier, isOptional: true},
 	endToEndIDColumn:     {name: "end_to_end_id", kind: kindIdentifier, isOptional: true},
 	instructionIDColumn:  {name: "instruction_id", kind: kindIdentifier, aliases: []string{"instrid"}, isOptional: true},

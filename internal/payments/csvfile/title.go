@@ -13,7 +13,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// The rows above a header are free text. Whatever can be read there as a currency or a complete date counts as one: a file
+// The rows above a header are free text. Whatever can be read there as a currency or a date counts as one: a file
 // that is refused by mistake only needs a column that states its own.
 
 var (
@@ -25,6 +25,7 @@ var (
 	narrowSymbols = map[string]string{
 		"euro": "€", "dollar": "$", "pound": "£", "sterling": "£", "pfund": "£", "yen": "¥", "yuan": "¥", "renminbi": "¥", "rupee": "₹",
 		"franc": "CHF", "franken": "CHF", "krona": "kr", "kronor": "kr", "krone": "kr", "kroner": "kr", "kronen": "kr", "zloty": "zł", "złoty": "zł", "zł": "zł",
+		"dólar": "$", "dólare": "$", "dollari": "$", "peso": "$", "forint": "Ft", "koruna": "Kč", "rouble": "₽", "ruble": "₽", "shekel": "₪",
 	}
 	// qualifiedCodes maps a word and the narrow symbol after it to the one currency that they name.
 	qualifiedCodes = map[string]string{

@@ -1,7 +1,6 @@
 package csvfile
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
@@ -157,16 +156,49 @@ func TestYearInATitleIsNoQuantity(t *testing.T) {
 	}
 }
 
-func TestPartialDateInATitleIsNotInterpreted(t *testing.T) {
-	options := euroOptions
-	options.GetToday = func() (payment.Date, error) { return 0, errors.New("the title was read as a date") }
+// The business day is 13 January 2027.
+func TestDateWithoutAYearMeansItsNearestOccurrence(t *testing.T) {
+	const table = "\"\n" + paymentHeader + "1,a,b,1,\n"
 	for _, title := range []string{
-		"Dec 1 - 31 payroll", "Dec 1 - 31 payroll 2026", "Jan 8 - 30 payments", "Jan 1 - 15 payroll", "Jan 8 - 12 staff", "Dec 25 - 27 due",
-		"Jan 1-31", "1 Jan - 31 Jan", "Jan 1 - Jan 31", "25 Feb - 8 Jan", "Salaries of 25 February", "the 1st of March", "25 Feb 10:30",
+		"Dec 1 - 31 payroll", "Dec 1 - 31 payroll 2026", "Jan 8 - 30 payments", "Jan 1 - 15 payroll", "Jan 8 - 12 staff", "Dec 25 - 27 due", "Jan 1-31",
+		"13 January", "1 Mar - 31 Mar 2026", "01.03. - 31.03.2026", "Page 1/2", "Version 2.3", "30 February Street", "Created on Monday", "Pay on Wednesday, 13 January 2027",
 	} {
-		if _, err := collectPayments(title+"\n"+paymentHeader+"1,a,b,1,\n", options); err != nil {
-			t.Errorf("title %q: %v", title, err)
-		}
+		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 100)
+	}
+	for _, title := range []string{
+		"Pay on 25 February", "1 Jan - 31 Jan", "Jan 1 - Jan 31", "Salaries of 25 February", "the 1st of March", "25 Feb 10:30", "25-Feb", "February 25th",
+		"14 January", "Zahlung am 25.02.", "Due 25/02", "Pay on 2/25", "25 de febrero", "Pay tomorrow", "Pay on Friday", "Release next week",
+	} {
+		_, err := collectPayments(`"`+title+table, euroOptions)
+		require.ErrorContains(t, err, "may be after the business day")
+		require.Equal(t, readOnlyPayment(t, `"`+title+"\"\n"+formatWithColumns("date", "2027-01-13")).Amount, 100)
+	}
+}
+
+func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
+	const table = "\"\n" + paymentHeader + "1,a,b,1250,\n"
+	for _, title := range []string{
+		"Amounts in cents of euro", "Amounts are cents", "All amounts: cents", "Unit: cent", "Amounts in minor currency units", "Amounts in ct", "Amounts x 100",
+		"Amounts without decimal point", "Importi in centesimi", "Importes en céntimos", "Bedragen in centen", "Beträge in Hundertstel Euro", "Amounts x 1000",
+		"Importi in migliaia di euro", "Importes en dólares", "Amounts in forints", "Amounts in pesos", "Amounts in lakhs", "Amounts * 100", "Amounts (000)",
+		"Cent amounts", "Payments in pesos", "Payroll x1000", "Currency: baht", "Figures in K",
+	} {
+		_, err := collectPayments(`"`+title+table, euroOptions)
+		requireErrorPrefix(t, err, "line 1: ")
+	}
+	for _, title := range []string{
+		"All amounts in EUR", "Amounts are in euros, including VAT", "Outstanding amounts January 2027", "Amounts due to suppliers", "Total amount: 1,000.00 EUR",
+		"Alle Beträge in €", "Business unit North", "Currency: EUR", "Supplier payments, week 2", "Import from the ledger", "Debtor account " + sampleIBAN,
+	} {
+		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 125000)
+	}
+}
+
+func TestPastedRowWithAWholeAmountIsNoTitle(t *testing.T) {
+	const table, otherIBAN = "\nid;debtor;creditor;amount\n1;a;b;1,00\n", "GB29NWBK60161331926819"
+	for _, row := range []string{"inv-0, 250, a, b;;;", "rent May, 250, " + sampleIBAN + ", my account;;;", "inv-0 250 " + sampleIBAN + " " + otherIBAN} {
+		_, err := collectPayments(row+table, euroOptions)
+		requireErrorPrefix(t, err, "line 1: the row looks like data")
 	}
 }
 

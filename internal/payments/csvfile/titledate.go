@@ -11,13 +11,13 @@ import (
 	"mirova.example/viewsync/internal/payments/paymentfile"
 )
 
-// Only a complete date counts in a title: one with a day, a month and a year.
-
-// monthNames holds the English, German and French names of each month, and their abbreviations.
+// monthNames holds the English, German, French, Italian, Spanish and Dutch names of each month, and common abbreviations.
 var monthNames = [...]string{
-	"january|januar|jänner|janvier|janv|jan", "february|februar|février|févr|feb", "march|märz|maerz|mars|mär|mrz|mar", "april|avril|apr|avr",
-	"may|mai", "june|juni|juin|jun", "july|juli|juillet|juil|jul", "august|août|aug", "september|septembre|sept|sep",
-	"october|oktober|octobre|oct|okt", "november|novembre|nov", "december|dezember|décembre|dec|dez|déc",
+	"january|januari|januar|jänner|janvier|gennaio|enero|janv|jan", "february|februari|februar|février|febbraio|febrero|févr|feb",
+	"march|märz|maerz|mars|marzo|maart|mär|mrz|mar", "aprile|april|avril|abril|apr|avr", "mayo|may|mai|maggio|mei",
+	"june|junio|juni|juin|giugno|jun", "july|julio|juli|juillet|luglio|juil|jul", "augustus|august|août|agosto|aug",
+	"september|septembre|settembre|septiembre|sept|sep", "october|oktober|octobre|ottobre|octubre|oct|okt",
+	"november|novembre|noviembre|nov", "december|dezember|décembre|dicembre|diciembre|dec|dez|déc",
 }
 
 const (
@@ -30,13 +30,13 @@ const (
 )
 
 var (
-	digitGroupsPattern = regexp.MustCompile(`\d{1,4}(?:[-/]|\. ?)\d{1,2}(?:[-/]|\. ?)\d+|\d+`)
+	digitGroupsPattern = regexp.MustCompile(numericDatePattern.String() + `|\d+`)
 	numericLayouts     = slices.Concat(paymentfile.DateLayouts, []string{"2.1.06", "2/1/06", "1/2/06", "2-1-06", "1-2-06", "02012006", "01022006"})
 	monthExpression    = `(?P<month>` + strings.Join(monthNames[:], "|") + `)`
 	// namedDatePatterns are applied in order, each to the text that the earlier ones have not matched.
 	namedDatePatterns = []*regexp.Regexp{
 		regexp.MustCompile(`\b` + monthExpression + `[-/. ]+(?:\d{1,2}(?:st|nd|rd|th)? ?- ?)?` + dayExpression + `[-/., ]+` + longYearExpression),
-		regexp.MustCompile(dayExpression + `(?: of)?[-/. ]*` + monthExpression + `[-/., ]*` + longYearExpression),
+		regexp.MustCompile(dayExpression + `(?: of| de)?[-/. ]*` + monthExpression + `(?: de)?[-/., ]*` + longYearExpression),
 		regexp.MustCompile(`\b(?P<year>\d{4})[-/. ]+` + monthExpression + `[-/. ]+` + dayExpression + `\b`),
 		regexp.MustCompile(dayExpression + `(?: of)?` + separatorExpression + monthExpression + shortYearExpression),
 		regexp.MustCompile(`\b` + monthExpression + separatorExpression + dayExpression + `\b` + shortYearExpression),
@@ -56,10 +56,8 @@ var (
 	dashPattern          = regexp.MustCompile(`[\p{Pd}−]`)
 )
 
-// listTitleDates returns each reading of each complete date in title.
+// listTitleDates returns each reading of each complete date in title, a result of normalizeTitle.
 func listTitleDates(title string) []time.Time {
-	title = paymentfile.NormalizeSpaces(strings.ReplaceAll(strings.ToLower(title), "_", " "))
-	title = dashPattern.ReplaceAllString(title, "-")
 	return append(listNumericDates(title), listNamedDates(title)...)
 }
 
@@ -87,19 +85,25 @@ func listNamedDates(title string) (dates []time.Time) {
 			if getGroup("separator") != getGroup("yearSeparator") {
 				continue
 			}
-			monthName := getGroup("month")
-			month := 1 + slices.IndexFunc(monthNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), monthName) })
 			// Both groups have only digits.
 			day, _ := strconv.Atoi(getGroup("day"))
 			year, _ := strconv.Atoi(getGroup("year"))
 			if len(getGroup("year")) == 2 {
 				year += firstTitleYear
 			}
-			dates = append(dates, time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC))
+			dates = append(dates, time.Date(year, parseMonth(getGroup("month")), day, 0, 0, 0, 0, time.UTC))
 		}
 		title = pattern.ReplaceAllString(title, " ")
 	}
 	return dates
+}
+
+// parseMonth takes digits, or one of monthNames.
+func parseMonth(text string) time.Month {
+	if number, err := strconv.Atoi(text); err == nil {
+		return time.Month(number)
+	}
+	return time.Month(1 + slices.IndexFunc(monthNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), text) }))
 }
 
 // Digits that give a year outside this range are no date, but a batch number or the like.
@@ -112,6 +116,7 @@ const (
 // day, and the error of that date. If there is none, the error is nil.
 func findFutureDate(dates *paymentfile.DateParser, titleRows []string) (line int, dateError error) {
 	for index, title := range titleRows {
+		title = normalizeTitle(title)
 		for _, date := range listTitleDates(title) {
 			if date.Year() < firstTitleYear || date.Year() > lastTitleYear {
 				continue
@@ -119,6 +124,9 @@ func findFutureDate(dates *paymentfile.DateParser, titleRows []string) (line int
 			if _, err := dates.ParseSettlementDate(date.Format(time.DateOnly)); err != nil {
 				return index + 1, err
 			}
+		}
+		if err := checkPartialDates(title, dates.GetToday); err != nil {
+			return index + 1, err
 		}
 	}
 	return 0, nil

@@ -2,6 +2,7 @@ package csvfile
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -40,10 +41,12 @@ func (kind valueKind) appendForm(form []byte, value string) []byte {
 }
 
 // truncationCheck finds a file that may have been cut inside its last field. CSV has no end mark, and many programs
-// write no final line break, so its absence counts only if that field is also shorter in form than in every earlier row.
+// write no final line break. Its absence counts if that field fails column.isComplete, or is shorter in form than in every
+// earlier row.
 type truncationCheck struct {
 	// column is that of the last field. It is nil if that field is not read.
-	column *column
+	column   *column
+	currency payment.Currency
 	// commonForm is the longest prefix of the forms of all earlier rows, once hasEarlierRow is set.
 	commonForm    []byte
 	hasEarlierRow bool
@@ -55,7 +58,7 @@ func (h *header) newTruncationCheck(columns []column, options paymentfile.Option
 	if index < 0 || columns[index].hasCurrency && options.ExpectedSum != nil {
 		return &truncationCheck{}
 	}
-	return &truncationCheck{column: &columns[index]}
+	return &truncationCheck{column: &columns[index], currency: options.Currency}
 }
 
 // addRow records the value of the last column in a row that has a line break.
@@ -82,12 +85,45 @@ func (c *truncationCheck) addRow(value string) {
 // checkLastRow checks the value of the last column in rawRow, which has no line break.
 func (c *truncationCheck) checkLastRow(value string, rawRow []byte, line int) error {
 	hasClosingQuote := bytes.HasSuffix(rawRow, []byte(`"`))
-	if c.column == nil || hasClosingQuote || !c.isShorter(value) {
+	var cause string
+	switch {
+	case c.column == nil || hasClosingQuote:
+		return nil
+	case c.isShorter(value):
+		cause = "is shorter than in every earlier row"
+	case c.column.isComplete != nil && !c.column.isComplete(value, c.currency):
+		cause = "could be the beginning of a longer value"
+	default:
 		return nil
 	}
-	return paymentfile.NewError(line, c.column.name, "%.40q: ambiguous, because it is shorter than in every earlier row and the file ends without a line break, "+
-		"so the file may be truncated; if it is complete, add a line break at its end", value)
+	return paymentfile.NewError(line, c.column.name, "%.40q: ambiguous, because it %s and the file ends without a line break, "+
+		"so the file may be truncated; if it is complete, add a line break at its end", value, cause)
 }
+
+// isCompleteAmount reports whether value ends with all decimal places of currency, or with the name of a currency.
+func isCompleteAmount(value string, currency payment.Currency) bool {
+	number := strings.TrimRightFunc(value, isCurrencyCharacter)
+	return number != value || currency.Exponent > 0 && len(kindNumber.appendForm(nil, number)) > int(currency.Exponent)
+}
+
+// isCompleteBalance is false, because digits may follow any number of minor units.
+func isCompleteBalance(string, payment.Currency) bool { return false }
+
+func isCompleteID(value string, _ payment.Currency) bool { return uuidPattern.MatchString(value) }
+
+func isCompleteAccount(value string, _ payment.Currency) bool {
+	return payment.IsValidIBAN(payment.NormalizeAccountID(value))
+}
+
+// isCompleteDate refuses a last number of one digit, as in 2027-01-1. A shortened year is no valid date.
+func isCompleteDate(value string, _ payment.Currency) bool {
+	return !lastDigitPattern.MatchString(value)
+}
+
+var (
+	uuidPattern      = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
+	lastDigitPattern = regexp.MustCompile(`[-/.]\d$`)
+)
 
 func (c *truncationCheck) isShorter(value string) bool {
 	form := c.column.kind.appendForm(nil, value)

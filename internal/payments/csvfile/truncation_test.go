@@ -12,7 +12,8 @@ func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
 		{"id,debtor,creditor,amount\n1,a,b,7.50\n2,a,b,", "1250.00"},
 		{"id;debtor;creditor;amount\r\n1;a;b;7,50\r\n2;a;b;", "1.250,00"},
 		{"id\tdebtor\tcreditor\tamount\n1\ta\tb\t7.50\n2\ta\tb\t", "1,250.00"},
-		{"debtor,creditor,amount,id\na,b,1,inv-0999\na,b,1,inv-1000-a\na,b,1,", "inv-1001"},
+		{"id,debtor,creditor,amount\n1,a,b,", "1250.75"},
+		{"id,debtor,amount,creditor\n1,a,1,", sampleIBAN},
 		{"id,debtor,amount,creditor\n1,a,1," + sampleIBAN + "\n2,a,1,", sampleIBAN},
 		{"id,debtor,creditor,amount,date\n1,a,b,1,2027-01-12\n2,a,b,1,", "2027-01-13"},
 		{paymentHeader + "1,a,b,1,Invoice 1001\n2,a,b,1,", "Invoice 1002"},
@@ -29,10 +30,10 @@ func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
 func TestMissingFinalLineBreakIsOrdinary(t *testing.T) {
 	const amountLast = "id,debtor,creditor,amount\n"
 	for _, text := range []string{
-		amountLast + "1,a,b,12",
+		amountLast + "1,a,b,12.00",
+		amountLast + "1,a,b,12 EUR",
+		"debtor,creditor,amount,id\na,b,1,8dff066b-cb2f-4e13-8237-c655a9a52ea7",
 		amountLast + "1,a,b,1250.00\n2,a,b,5.00",
-		amountLast + "1,a,b,1250\n2,a,b,5",
-		amountLast + "1,a,b,12.25\n2,a,b,12\n3,a,b,12.5",
 		amountLast + "1,a,b,12.25 EUR\n2,a,b,1.50",
 		amountLast + "1,a,b,12.25\n2,a,b,\"12\"",
 		paymentHeader + "1,a,b,1,Invoice 1001\n2,a,b,1,Rent",
@@ -59,4 +60,22 @@ func TestLineBreakOrExpectedSumConfirmsAShortLastAmount(t *testing.T) {
 	require.NoError(t, err)
 	_, err = collectPayments("debtor,creditor,amount,id\na,b,7.50,inv-1000\na,b,12.00,inv-10", options)
 	require.ErrorContains(t, err, "may be truncated")
+}
+
+func TestLastFieldThatCannotBeCheckedNeedsItsLineBreak(t *testing.T) {
+	for _, text := range []string{
+		"id,debtor,creditor,amount\n1,a,b,900\n2,a,b,125",
+		"id,debtor,creditor,amount\n1,a,b,12.25\n2,a,b,12\n3,a,b,12.5",
+		"debtor,creditor,amount,id\na,b,1,INV-2027-00",
+		"debtor,creditor,amount,id\na,b,1,inv-0999\na,b,1,inv-1000-a\na,b,1,inv-1001",
+		"id,debtor,amount,creditor\n1,a,1,SAVINGS-1",
+		"id,debtor,creditor,amount,date\n1,a,b,1,2027-01-1",
+	} {
+		_, err := collectPayments(text, euroOptions)
+		require.ErrorContains(t, err, "add a line break")
+		_, err = collectPayments(text+"\n", euroOptions)
+		require.NoError(t, err)
+	}
+	_, err := readAccounts(t, "account,member,balance\na,0,125")
+	require.ErrorContains(t, err, "add a line break")
 }

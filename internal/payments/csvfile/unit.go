@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers`
+	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers|migliaia|milioni|millones|duizenden`
 	multipleExpression     = multipleWordExpression + `|['’]?000s?`
 	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis`
-	minorUnitExpression    = `cents?|centimes|pence|rappen|minor units`
+	minorUnitExpression    = `(?:euro-?)?cents?|centimes|centesimi|c[eé]ntimos|centavos|centen|pence|pennies|rappen|[öø]re|groszy|hundredths|hundertstel|minor (?:currency )?units?`
 )
 
 // quantityPattern matches a quantity and the prefix of its unit, as in "below 10 TEUR" or "1.2 TEUR". That unit applies
@@ -30,7 +30,7 @@ func removeQuantity(match string) string {
 }
 
 // checkTitleUnit refuses the first of titleRows that states a multiple of a currency as the unit of the amounts. Unless
-// hasMinorUnits, it also refuses a minor unit.
+// hasMinorUnits, it also refuses a minor unit. It ends with checkTitleStatements.
 func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits bool) error {
 	name, scale := `(?:`+regexp.QuoteMeta(expected.Code)+`|eur|euros?|usd|gbp|chf|\p{Sc})`, multipleExpression
 	if !hasMinorUnits {
@@ -39,6 +39,8 @@ func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits
 	pattern := regexp.MustCompile(`(?i)(?:^|[^\pL\d])(` + strings.Join([]string{
 		`(?:[tkm]|(?:` + multipleWordExpression + `)\.? ?)` + name,
 		`(?:[ie]n |\(|` + name + `[ -]?)(?:` + scale + `)`,
+		`(?:` + scale + `) (?:amounts|values|figures)`,
+		`[x×] ?1[.,' ]?000?`,
 		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
 	}, "|") + `)(?:$|[^\pL\d])`)
 	for index, title := range titleRows {
@@ -46,5 +48,5 @@ func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits
 			return paymentfile.NewError(index+1, "", "the title states the unit %q, but amounts are never scaled; convert them if they are in that unit, and delete the title", match[1])
 		}
 	}
-	return nil
+	return checkTitleStatements(titleRows, hasMinorUnits)
 }
