@@ -31,6 +31,9 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    misspell:
+      ignore-rules:
+        - importes # Spanish, in titles of CSV files
     nolintlint:
       require-explanation: true
       require-specific: true

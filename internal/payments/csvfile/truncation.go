@@ -103,7 +103,7 @@ func (c *truncationCheck) checkLastRow(value string, rawRow []byte, line int) er
 // isCompleteAmount reports whether value ends with all decimal places of currency, or with the name of a currency.
 func isCompleteAmount(value string, currency payment.Currency) bool {
 	number := strings.TrimRightFunc(value, isCurrencyCharacter)
-	return number != value || currency.Exponent > 0 && len(kindNumber.appendForm(nil, number)) > int(currency.Exponent)
+	return number != value || currency.Exponent > 0 && len(kindNumber.appendForm(nil, number)) > currency.Exponent
 }
 
 // isCompleteBalance is false, because digits may follow any number of minor units.
