@@ -38,3 +38,5 @@ The gateway stores no `MsgId`, so it cannot check that claim. A payee that inven
 ## Decisions
 
 A pacs.002 passes the envelope rules of a pacs.008, and an unknown child of a group or a status is refused by name. Its identifiers and amount are compared with the reserved transfer before anything is signed.
+
+[W3004](bugs/w3004-status-from-partial-match.md) later added the search of incoming payments, and the comparison of every stated element.

@@ -38,7 +38,7 @@ func (o *fileOptions) addFlags(command *cobra.Command) {
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "", `"." or "," in a CSV file (default: either, unless ambiguous)`)
 	addIgnoreColumnFlag(command, &o.ignoredColumns)
 	flags.StringArrayVar(&o.ignoredElements, "ignore-element", nil, "`NAME` of an XML element that is not read; repeatable")
-	flags.BoolVar(&o.shortensReferences, "shorten-references", false, "cut off XML remittance text above 140 characters (default: refuse the file)")
+	flags.BoolVar(&o.shortensReferences, "shorten-references", false, "cut off XML remittance text above 140 characters, and omit structured parts (default: refuse the file)")
 	flags.DurationVar(&o.instantTimeout, "instant-timeout", 0, "let each INST payment of a pacs.008 wait for its payee until this long after its AccptncDtTm")
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "give up after this long without an outcome")
 	flags.StringVar(&o.expectedCount, "expected-count", "", "refuse the file unless it has this `NUMBER` of payments")

@@ -13,6 +13,11 @@ import (
 
 const transactionElement = "<OrgnlTxId>tx</OrgnlTxId>"
 
+// formatStatusRequestOf is formatStatusRequest with messageID as OrgnlMsgId.
+func formatStatusRequestOf(messageID string, transactions ...string) string {
+	return strings.Replace(formatStatusRequest(transactions...), formatOriginalGroup("M"), formatOriginalGroup(messageID), 1)
+}
+
 func newPaymentOfTransaction(id, amount string) api.Payment {
 	submitted := newPayment(id, amount)
 	submitted.TransactionID = "tx"
@@ -21,7 +26,7 @@ func newPaymentOfTransaction(id, amount string) api.Payment {
 
 func TestStatusRequestFindsAPaymentByItsTransactionID(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	payer, request := cluster.startPayer(), formatStatusRequest(transactionElement, "<OrgnlTxId>json</OrgnlTxId>", "<OrgnlTxId>other</OrgnlTxId>")
+	payer, request := cluster.startPayer(), formatStatusRequestOf("json", transactionElement, "<OrgnlTxId>json</OrgnlTxId>", "<OrgnlTxId>other</OrgnlTxId>")
 	cluster.withholdPayment("json")
 	waitForOutcome := payer.startPayment(api.NewPaymentRequest, newPaymentOfTransaction("json", "1"))
 	cluster.waitForRequests(1)
@@ -45,7 +50,7 @@ func TestStatusRequestFindsAReservedPaymentByItsTransactionID(t *testing.T) {
 	payer.requireReport("", formatStatusRequest(transactionElement), "tx PDNG")
 	payee.decidePayment(reserved, false, "AC04")
 	waitForOutcome()
-	payer.requireReport("", formatStatusRequest(transactionElement), "tx RJCT AC04 rejected_by_payee")
+	payer.requireReport("", formatStatusRequestOf("json", transactionElement), "tx RJCT AC04 rejected_by_payee")
 }
 
 func TestRejectionOfATransactionIDStopsEarlierRequests(t *testing.T) {
@@ -60,7 +65,7 @@ func TestRejectionOfATransactionIDStopsEarlierRequests(t *testing.T) {
 			if test.rejectedID != "" {
 				payer.requireOutcomes("insufficient_funds", newPaymentOfTransaction(test.rejectedID, "99999999"))
 			}
-			payer.requireReport("", formatStatusRequest(transactionElement), test.expected)
+			payer.requireReport("", formatStatusRequestOf("first", transactionElement), test.expected)
 			late := newPaymentOfTransaction("late", "1")
 			require.Equal(t, payer.sendWithoutRedirect("/v1/payments", late), http.StatusTemporaryRedirect)
 			cluster.requireTotalPaid(0)

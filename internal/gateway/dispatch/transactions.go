@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -34,22 +35,36 @@ func (t *Term) FindTransaction(ctx context.Context, transactionID string, isSele
 	return matches, err
 }
 
-// peekTransaction reads the queue before the outbox, as readSubjects does.
+// peekTransaction waits while a queued row may be the repeat or the cancellation of a payment that has its outcome.
 func (t *Term) peekTransaction(ctx context.Context, subject payment.Subject, isSelected func(*outgoingindex.Record) bool) (TransactionMatches, error) {
+	for {
+		matches, err := t.readTransaction(ctx, subject, isSelected)
+		if err != nil || !matches.IsPending || len(matches.Records) == 0 {
+			return matches, err
+		}
+		if wait.Sleep(ctx, PendingPollInterval) != nil {
+			return TransactionMatches{}, ErrPending
+		}
+	}
+}
+
+// readTransaction reads the queue before the outbox, as readSubjects does. It may set both fields of its result.
+func (t *Term) readTransaction(ctx context.Context, subject payment.Subject, isSelected func(*outgoingindex.Record) bool) (TransactionMatches, error) {
 	outcomes, err := t.Peek(ctx, []payment.Subject{subject})
 	if err != nil {
 		return TransactionMatches{}, err
 	}
-	if outcomes[0].State == StatePending || t.queue.hasTransaction(subject.Text) {
+	if outcomes[0].State == StatePending {
 		return TransactionMatches{IsPending: true}, nil
 	}
+	isQueued := t.queue.hasTransaction(subject.Text)
 	records, err := readDetached(ctx, t.config.Reads, func() ([]*outgoingindex.Record, error) {
 		return t.config.Outbox.ListByTransactionID(t.lifetime, subject.Text, maxTransactionMatches, isSelected)
 	})
 	if holder := outcomes[0].Record; holder != nil && isSelected(holder) {
 		records = append(records, holder)
 	}
-	return TransactionMatches{Records: records}, t.handleReadError(err)
+	return TransactionMatches{IsPending: isQueued, Records: records}, t.handleReadError(err)
 }
 
 func (q *queue) hasTransaction(transactionID string) bool {

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -25,6 +26,7 @@ const xmlContentType = "application/xml"
 // flagReplacer turns the advice in an error of iso20022, which names flags of viewsync submit, into query parameters.
 var flagReplacer = strings.NewReplacer(
 	"pass --ignore-element ", "add the query parameter "+api.IgnoredElementsParameter+"=",
+	"pass --instant-timeout", "add the query parameter "+api.InstantTimeoutParameter,
 	"pass --shorten-references", "add the query parameter "+api.ShortenReferencesParameter+"=true",
 )
 
@@ -34,7 +36,25 @@ type transactionStatus struct {
 	outcome  iso20022.Outcome
 }
 
+// contextReader ends the parsing of a body once ctx has ended.
+type contextReader struct {
+	ctx   context.Context
+	input io.Reader
+}
+
+var errParsingEnded = errors.New("the request ended before its message was read")
+
+func (r *contextReader) Read(buffer []byte) (int, error) {
+	if r.ctx.Err() != nil {
+		return 0, errParsingEnded
+	}
+	return r.input.Read(buffer)
+}
+
 func newMessageError(cause error) error {
+	if errors.Is(cause, errParsingEnded) {
+		return api.NewOverloadedError(errParsingEnded)
+	}
 	if errors.Is(cause, api.ErrBatchTooLarge) {
 		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, cause.Error())
 	}
@@ -54,7 +74,6 @@ func (s *Server) exchangeISO20022(ctx context.Context, x *exchange) error {
 	if !x.hasScope(scope) {
 		return newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("the token lacks the scope %s, which this message needs", scope))
 	}
-	// Only payments wait in admitBatch, which bounds the cost of parsing.
 	if kind != iso20022.KindPayments && len(x.body) > maxDecisionsBodySize {
 		return newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("a pacs.002 or pacs.028 has more than %d bytes", maxDecisionsBodySize))
 	}
@@ -88,6 +107,9 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkSavedIDs(ctx, x, statuses); err != nil {
+		return nil, err
+	}
 	submitted := &transfers{payments: make([]api.Payment, len(statuses)), isBatch: true}
 	for index := range statuses {
 		submitted.payments[index] = statuses[index].reported.ToAPI(s.Currency)
@@ -100,6 +122,57 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 		statuses[index].outcome = iso20022.NewOutcome(&outcomes[index])
 	}
 	return statuses, err
+}
+
+// checkSavedIDs applies the checks that viewsync submit makes before it sends a file.
+func (s *Server) checkSavedIDs(ctx context.Context, x *exchange, statuses []transactionStatus) error {
+	findStatus := func(paymentID string) (string, error) {
+		term, err := s.waitForTerm(ctx, x)
+		if err != nil {
+			return "", err
+		}
+		holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
+		if err != nil || holders[0] == nil || dispatch.DecodeTransfer(holders[0]).ID != paymentID {
+			return "", err
+		}
+		result, err := api.DecodeOutcome(holders[0].Instruction, holders[0].Result)
+		return result.Status, err
+	}
+	for index := range statuses {
+		row := &statuses[index].reported
+		var err error
+		if iso20022.MayHaveMisreadIDs(s.Committee.Version) {
+			err = row.CheckMisreadIDs(findStatus)
+		}
+		if err == nil && row.RepeatOnlyError != nil {
+			err = row.RequireSavedID(findStatus)
+		}
+		_, isRefusal := errors.AsType[*paymentfile.Error](err)
+		switch {
+		case isRefusal:
+			// A superseded term may lack the payment.
+			return cmp.Or(x.route.Term.Confirm(ctx), newMessageError(err))
+		case err != nil && ctx.Err() != nil:
+			// An earlier request may have made the payments.
+			return dispatch.MarkUnknown(err)
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+// readReferenceMessage reads the pacs.002 or pacs.028 of x. One of the usual size waits behind no backlog of batches.
+func readReferenceMessage[T any](ctx context.Context, s *Server, x *exchange, read func(io.Reader, paymentfile.Options) ([]T, error)) ([]T, error) {
+	if len(x.body) > maxBodySize && s.waitForProcessor(ctx) != nil {
+		return nil, api.NewOverloadedError(errors.New("earlier requests are waiting for a processor"))
+	}
+	options := paymentfile.Options{ClusterID: s.Committee.ClusterID, Currency: s.Currency, IgnoredElements: parseIgnoredElements(x.request)}
+	transactions, err := read(&contextReader{ctx: ctx, input: bytes.NewReader(x.body)}, options)
+	if err != nil {
+		return nil, newMessageError(err)
+	}
+	return transactions, nil
 }
 
 func parseIgnoredElements(request *http.Request) []string {
@@ -128,16 +201,16 @@ func (s *Server) readPaymentMessages(ctx context.Context, body []byte, options p
 	}
 	readPayments := func() error {
 		statuses = statuses[:0]
-		return iso20022.ReadPayments(bytes.NewReader(body), options, func(next paymentfile.Payment) error {
+		return iso20022.ReadPayments(&contextReader{ctx: ctx, input: bytes.NewReader(body)}, options, func(next paymentfile.Payment) error {
 			if len(statuses) == api.MaxBatchPayments {
 				return api.ErrBatchTooLarge
 			}
 			statuses = append(statuses, transactionStatus{reported: next})
-			return next.RepeatOnlyError
+			return nil
 		})
 	}
 	err = readPayments()
-	if err != nil && hasDate {
+	if err != nil && hasDate && ctx.Err() == nil {
 		calendar, readError := s.readCalendar(ctx, payment.CurrentDay)
 		if readError != nil {
 			// An earlier request may have made the payments.
@@ -151,6 +224,10 @@ func (s *Server) readPaymentMessages(ctx context.Context, body []byte, options p
 	}
 	if err == nil && len(statuses) == 0 {
 		err = errors.New("the message has no transaction")
+	}
+	// Only a read of the business day could confirm the refusal of a date.
+	if err != nil && hasDate && ctx.Err() != nil {
+		err = errParsingEnded
 	}
 	if err != nil {
 		return nil, newMessageError(err)
@@ -175,9 +252,9 @@ func (s *Server) verifyCaller(ctx context.Context, x *exchange) error {
 }
 
 func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
-	stated, err := iso20022.ReadDecisions(bytes.NewReader(x.body), s.Committee.ClusterID, parseIgnoredElements(x.request))
+	stated, err := readReferenceMessage(ctx, s, x, iso20022.ReadDecisions)
 	if err != nil {
-		return nil, newMessageError(err)
+		return nil, err
 	}
 	if err := s.verifyCaller(ctx, x); err != nil {
 		return nil, err
@@ -216,12 +293,20 @@ func (s *Server) resolveDecisions(ctx context.Context, stated []iso20022.Decisio
 	if err := s.Acceptance.FindTransfers(ctx, decisions); err != nil {
 		return nil, convertChangeError(err)
 	}
-	var reserved payment.Instruction
+	history := s.newSavedPaymentReader()
 	for index := range decisions {
-		if reserved.Decode(decisions[index].Transfer) != nil {
+		if decisions[index].Transfer == nil {
 			continue
 		}
-		if err := stated[index].CheckTransfer(new(reserved.CopyTransfer()), s.Currency); err != nil {
+		reserved, err := iso20022.DecodeSavedPayment(decisions[index].Transfer, s.Keyring)
+		if err == nil && stated[index].NeedsEntry(reserved) {
+			reserved, err = history.readPayment(ctx, decisions[index].Reservation)
+		}
+		if reserved == nil {
+			return nil, cmp.Or(err, errors.New("the member's history lacks the reserved payment"))
+		}
+		reserved.Payee = int(s.Member)
+		if err := stated[index].CheckTransfer(reserved, s.Currency); err != nil {
 			return nil, newMessageError(err)
 		}
 	}

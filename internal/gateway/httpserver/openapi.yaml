@@ -94,7 +94,7 @@ paths:
         - $ref: "#/components/parameters/batchSequence"
         - name: instant_timeout_ms
           in: query
-          description: Unless it is 0, a payment with LclInstrm/Cd INST and no XpryDtTm requires acceptance until this long after its AccptncDtTm.
+          description: Unless it is 0, a payment with LclInstrm/Cd INST and no XpryDtTm requires acceptance until this long after its AccptncDtTm. With 0, such a payment is refused.
           schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
         - name: ignore_elements
           in: query
@@ -102,7 +102,7 @@ paths:
           schema: {type: string}
         - name: shorten_references
           in: query
-          description: Cuts off remittance text above 140 characters, which is otherwise refused.
+          description: Cuts off remittance text above 140 characters, and omits the structured parts that the payee cannot get. Both are otherwise refused.
           schema: {type: boolean, default: false}
       requestBody:
         required: true

@@ -68,6 +68,8 @@ const (
 	// Requests with returns, and requests for receipts, may each hold one in connectionShare of the connections.
 	connectionShare    = 4
 	receiptWorkerCount = 8
+	// searchWorkerCount bounds the status requests that read history.
+	searchWorkerCount = 16
 
 	maxStreams    = 16
 	maxStatements = 4
@@ -122,6 +124,7 @@ type Server struct {
 	metrics        *callMetrics
 	receiptCalls   *semaphore.Weighted
 	receiptWorkers *workerpool.Pool
+	searchWorkers  *workerpool.Pool
 	batchBytes     *uploadBudget
 	decisionBytes  *uploadBudget
 	decodedBytes   *semaphore.Weighted
@@ -157,6 +160,7 @@ func Listen(config Config) (*Server, error) {
 		metrics:        newCallMetrics(config.Health.Metrics),
 		receiptCalls:   semaphore.NewWeighted(int64(config.MaxReceiptRequests)),
 		receiptWorkers: workerpool.New(receiptWorkerCount, receiptsBusy),
+		searchWorkers:  workerpool.New(searchWorkerCount, api.NewOverloadedError(fmt.Errorf("%d status requests are reading history", searchWorkerCount))),
 		batchBytes:     newUploadBudget(batchBudget),
 		decisionBytes:  newUploadBudget(decisionsBudget),
 		decodedBytes:   semaphore.NewWeighted(decodedBudget),
@@ -354,9 +358,14 @@ func parseInteger(parameters url.Values, name string, defaultValue, minimum, max
 }
 
 func waitForRateLimit(ctx context.Context, limit *rate.Limiter) error {
+	return waitForRateTokens(ctx, limit, 1)
+}
+
+// waitForRateTokens admits a request that counts as tokenCount requests, which must not exceed the burst of limit.
+func waitForRateTokens(ctx context.Context, limit *rate.Limiter, tokenCount int) error {
 	waitContext, cancel := context.WithTimeout(ctx, maxRateDelay)
 	defer cancel()
-	if limit.Wait(waitContext) == nil {
+	if limit.WaitN(waitContext, tokenCount) == nil {
 		return nil
 	}
 	// The limiter also fails after the deadline of ctx, which ctx.Err reports only once its timer has run.

@@ -1,25 +1,26 @@
 package httpserver
 
 import (
-	"bytes"
-	"cmp"
 	"context"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
 func (s *Server) executeStatusRequestMessage(ctx context.Context, x *exchange) ([]transactionStatus, error) {
-	requests, err := iso20022.ReadStatusRequests(bytes.NewReader(x.body), s.Committee.ClusterID)
+	requests, err := readReferenceMessage(ctx, s, x, iso20022.ReadStatusRequests)
 	if err != nil {
-		return nil, newMessageError(err)
+		return nil, err
 	}
-	if err := waitForRateLimit(ctx, s.ReadLimit); err != nil {
+	if err := waitForRateTokens(ctx, s.ReadLimit, len(requests)); err != nil {
 		return nil, err
 	}
 	// With a term, the concurrent lookups do not modify x.
@@ -37,66 +38,114 @@ func (s *Server) executeStatusRequestMessage(ctx context.Context, x *exchange) (
 			return err
 		})
 	}
-	return statuses, lookups.Wait()
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	return statuses, s.confirmAbsences(ctx, requests, statuses)
 }
 
+// lookUpStatus searches the payments that the member has sent. An outcome with IsAbsent must still pass confirmAbsences.
 func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso20022.StatusRequest) (status transactionStatus, err error) {
 	status.reported.Original = request.Original
+	if request.NamesOtherMessage() {
+		status.outcome.Uncertainty = iso20022.UncertainType
+		return status, nil
+	}
 	matches, err := s.findRequestedPayments(ctx, x, request)
 	switch {
 	case err != nil:
 	case len(matches.Records) > 1:
-		status.outcome.IsAmbiguous = true
+		status.outcome.Uncertainty = iso20022.UncertainAmbiguous
 	case matches.IsPending, len(matches.Records) == 1 && matches.Records[0].IsReserved():
 		status.outcome.IsPending = true
 	case len(matches.Records) == 0:
-		status.outcome, err = s.explainAbsence(ctx, request)
+		status.outcome = s.explainAbsence(request)
 	default:
-		transfer := dispatch.DecodeTransfer(matches.Records[0])
-		status.outcome.Mismatch = request.Description.FindMismatch(&transfer, s.Currency)
-		if status.outcome.Mismatch != "" {
-			break
-		}
-		outcome := newOutcome(transfer.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: matches.Records[0]})
-		status.outcome = iso20022.NewOutcome(&outcome)
-		status.setIdentifiers(transfer)
+		err = s.reportRecord(ctx, request, matches.Records[0], &status)
 	}
 	return status, err
 }
 
-// findRequestedPayments prefers the UETR, because a transaction ID need not be unique.
+// findRequestedPayments prefers the UETR, because a transaction ID need not be unique. That of a return is its original's.
 func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request *iso20022.StatusRequest) (matches dispatch.TransactionMatches, err error) {
-	if request.UETR != "" {
-		found, err := s.findPayment(ctx, x, &lookup{subject: payment.Subject{Kind: payment.SubjectUETR, Text: request.UETR}, isFencing: true})
+	stated := &request.Selector
+	if stated.UETR != "" && !request.NamesReturn() {
+		found, err := s.findPayment(ctx, x, &lookup{subject: payment.Subject{Kind: payment.SubjectUETR, Text: stated.UETR}, isFencing: true})
 		if found.Record != nil {
 			matches.Records = append(matches.Records, found.Record)
 		}
 		matches.IsPending = found.State == dispatch.StatePending
-		if err != nil || found.State != dispatch.StateAbsent || request.TransactionID == "" {
+		if err != nil || found.State != dispatch.StateAbsent {
 			return matches, err
 		}
 	}
-	matches, err = x.route.Term.FindTransaction(ctx, request.TransactionID, func(record *outgoingindex.Record) bool {
-		return request.UETR == "" || dispatch.DecodeTransfer(record).UETR == ""
-	})
-	if err == nil && len(matches.Records) == 1 && matches.Records[0].IsReserved() {
-		matches.Records[0], err = s.Acceptance.FindOutcome(ctx, x.route.Term, matches.Records[0], true)
+	if stated.TransactionID == "" {
+		return matches, nil
 	}
-	return matches, err
+	term := x.route.Term
+	matches, err = term.FindTransaction(ctx, stated.TransactionID, func(record *outgoingindex.Record) bool {
+		return stated.UETR == "" || dispatch.DecodeTransfer(record).UETR == ""
+	})
+	isPending := matches.IsPending
+	if err == nil && len(matches.Records) == 1 && matches.Records[0].IsReserved() {
+		matches.Records[0], err = s.Acceptance.FindOutcome(ctx, term, matches.Records[0], true)
+		isPending = matches.Records[0].IsReserved()
+	}
+	if err != nil || !isPending {
+		return matches, err
+	}
+	if err := s.Elector.CheckGeneration(ctx, term); err != nil {
+		return matches, fmt.Errorf("the payment is pending unless another gateway has made it, and %w", err)
+	}
+	return matches, nil
 }
 
-// explainAbsence returns the status of a payment that a lookup has not found. It may have executed if its record can be missing,
-// or if another member has sent it.
-func (s *Server) explainAbsence(ctx context.Context, request *iso20022.StatusRequest) (iso20022.Outcome, error) {
-	if !request.NamesSentMessage {
-		return iso20022.Outcome{NeedsMessageID: true}, nil
+// reportRecord gives status the outcome in record, if everything that request states is true of its payment.
+func (s *Server) reportRecord(ctx context.Context, request *iso20022.StatusRequest, record *outgoingindex.Record, status *transactionStatus) error {
+	saved, err := s.describeEntry(&query.Entry{
+		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time), Member: s.Member, Instruction: record.Instruction, Result: record.Result,
+	})
+	if err != nil {
+		return err
 	}
-	if request.TransactionID == "" && s.Committee.Version == protocol.Version1 {
-		return iso20022.Outcome{IsUnknown: true}, nil
+	mismatch, err := s.findMismatch(ctx, request, saved)
+	if mismatch != "" || err != nil {
+		status.outcome.Uncertainty = iso20022.NewMismatch(mismatch)
+		return err
 	}
-	// Partition is then the ledger's first business day.
-	const earliestDate = 1
-	calendar, err := s.readCalendar(ctx, earliestDate)
-	isRetained := cmp.Or(request.EarliestDay, calendar.Partition) >= calendar.Cutoff
-	return iso20022.Outcome{IsAbsent: isRetained, IsUnknown: !isRetained, NeedsDate: !isRetained && request.EarliestDay == 0}, err
+	outcome := newOutcome(saved.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: record})
+	status.outcome = iso20022.NewOutcome(&outcome)
+	status.setIdentifiers(saved.Transfer)
+	return nil
+}
+
+// findMismatch returns the name of an element of request that is not known to be true of saved, or an empty string.
+func (s *Server) findMismatch(ctx context.Context, request *iso20022.StatusRequest, saved *iso20022.SavedPayment) (string, error) {
+	if mismatch := request.FindMessageMismatch(saved); mismatch != "" {
+		return mismatch, nil
+	}
+	switch {
+	case saved.Date != 0:
+		// The sender knows the date that it gave. A payment of another date may have executed on the stated day.
+		saved.Day = 0
+	case saved.Day == 0 && request.Selector.Date != 0:
+		found, err := dayreport.FindDay(ctx, s.Reader, protocol.Sequence(saved.Position.Sequence))
+		if err != nil {
+			return "", err
+		}
+		saved.Day = found.Partition
+	}
+	mismatch := request.FindMismatch(saved)
+	if mismatch == "" || saved.Purpose != payment.PurposeReturn {
+		return mismatch, nil
+	}
+	var original *iso20022.SavedPayment
+	err := s.searchWorkers.RunTask(ctx, func() (err error) {
+		original, err = s.newSavedPaymentReader().readPayment(ctx, payment.Position{Sequence: saved.Original.Sequence, Index: saved.Original.Index})
+		return err
+	})
+	if original == nil {
+		return mismatch, err
+	}
+	return request.FindReturnMismatch(saved, original), nil
 }

@@ -3,7 +3,6 @@ package iso20022
 import (
 	"bytes"
 	"cmp"
-	"encoding/xml"
 	"slices"
 	"strings"
 
@@ -19,6 +18,10 @@ const (
 		"PrvsInstgAgt PrvsInstgAgt1 PrvsInstgAgt2 PrvsInstgAgt3 PrvsInstgAgtAcct PrvsInstgAgt1Acct PrvsInstgAgt2Acct PrvsInstgAgt3Acct " +
 		"DbtrAcct/Tp DbtrAcct/Ccy DbtrAcct/Nm DbtrAcct/Prxy DbtrAcct/Id/Othr/SchmeNm DbtrAcct/Id/Othr/Issr " +
 		"CdtrAcct/Tp CdtrAcct/Ccy CdtrAcct/Nm CdtrAcct/Prxy CdtrAcct/Id/Othr/SchmeNm CdtrAcct/Id/Othr/Issr"
+	// The two lists below belong to a transaction of pacs.002 or pacs.028, and to its OrgnlTxRef.
+	descriptiveReferenceElements = "OrgnlGrpInf/OrgnlCreDtTm InstgAgt InstdAgt"
+	descriptiveOriginalElements  = descriptivePartyElements +
+		" Amt ReqdColltnDt ReqdExctnDt CdtrSchmeId SttlmInf PmtTpInf PmtMtd MndtRltdInf RmtInf DbtrAgtAcct CdtrAgtAcct Purp"
 )
 
 // elementTrees holds the accepted elements of each type of message. The keys of its paths are their prefixes.
@@ -33,6 +36,18 @@ var elementTrees = map[*messageLayout]*elementNode{
 		"GrpHdr/":         descriptiveGroupElements + " Authstn GrpRtr",
 		"TxInf/":          descriptiveTransactionElements + " OrgnlGrpInf OrgnlTxRef ClrSysRef RtrdInstdAmt CompstnAmt RtrRsnInf",
 		"TxInf/RtrChain/": descriptivePartyElements,
+	}),
+	&statusReportLayout: newElementTree(&statusReportLayout, map[string]string{
+		"":                        "GrpHdr",
+		"OrgnlGrpInfAndSts/":      "OrgnlCreDtTm StsRsnInf NbOfTxsPerSts",
+		"TxInfAndSts/":            descriptiveReferenceElements + " StsId StsRsnInf ChrgsInf AccptncDtTm PrcgDt FctvIntrBkSttlmDt AcctSvcrRef ClrSysRef CdtSttlmKey",
+		"TxInfAndSts/OrgnlTxRef/": descriptiveOriginalElements,
+	}),
+	&statusRequestLayout: newElementTree(&statusRequestLayout, map[string]string{
+		"":                  "GrpHdr",
+		"OrgnlGrpInf/":      "OrgnlCreDtTm OrgnlNbOfTxs OrgnlCtrlSum",
+		"TxInf/":            descriptiveReferenceElements + " StsReqId",
+		"TxInf/OrgnlTxRef/": descriptiveOriginalElements,
 	}),
 }
 
@@ -97,21 +112,27 @@ type elementChecker struct {
 
 // newElementChecker also makes reader pass each payment to the checker first.
 func newElementChecker(reader *pacsReader, options paymentfile.Options) *elementChecker {
-	c := &elementChecker{reader: reader, envelope: newEnvelopeChecker(&reader.dates), member: options.Member}
-	c.ignoredNames = options.IgnoredElements
+	otherMessageProblem := "is not a pacs.008 or pacs.004 message"
+	if reader.references != nil {
+		otherMessageProblem = "is a second message; send " + reader.layout.element + " alone"
+	}
+	c := &elementChecker{
+		elementFilter: newElementFilter(options.IgnoredElements), reader: reader, envelope: newEnvelopeChecker(&reader.dates, otherMessageProblem), member: options.Member,
+	}
 	visit := reader.visit
 	reader.visit = func(completed paymentfile.Payment) error {
 		if err := cmp.Or(c.debtorError, c.checkReceivers(&completed), c.markLostParty(&completed)); err != nil {
 			return err
 		}
-		c.identifiedAccounts, c.receivers = c.identifiedAccounts[:0], slices.DeleteFunc(c.receivers, func(agent namedMember) bool { return !agent.isInGroup })
+		c.receivers = slices.DeleteFunc(c.receivers, func(agent namedMember) bool { return !agent.isInGroup })
 		return visit(completed)
 	}
 	return c
 }
 
-func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line int) error {
+func (c *elementChecker) startElement(path []string, tags []startTag, line int) error {
 	name := path[len(path)-1]
+	attributes := tags[len(tags)-1].attributes
 	if c.skipStart(path, c.envelope, c.reader.messageDepth) {
 		return nil
 	}
@@ -123,11 +144,14 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 	case c.reader.messageDepth == len(path):
 		c.nodes = append(c.nodes[:0], elementTrees[c.reader.layout])
 		c.receivers = nil
-		if err := c.envelope.startMessage(path, c.reader.layout, line); err != nil {
+		if err := c.envelope.startMessage(path, tags, c.reader.layout, line); err != nil {
 			return err
 		}
 	case c.reader.messageDepth > 0:
 		c.nodes = c.nodes[:len(path)-c.reader.messageDepth]
+		if name == c.reader.layout.transactionElement {
+			c.identifiedAccounts = c.identifiedAccounts[:0]
+		}
 		node := c.nodes[len(c.nodes)-1]
 		if !node.isDescriptive {
 			node = node.children[name]
@@ -142,7 +166,7 @@ func (c *elementChecker) startElement(path []string, attributes []xml.Attr, line
 		c.nodes = append(c.nodes, node)
 		isDescriptive = node.isDescriptive
 	default:
-		if err := c.envelope.startElement(path, line); err != nil {
+		if err := c.envelope.startElement(path, tags, line); err != nil {
 			return err
 		}
 		isDescriptive = c.envelope.descriptiveDepth > 0
@@ -158,10 +182,6 @@ func (c *elementChecker) checkText(path []string, text []byte, line int) error {
 		return nil
 	}
 	return c.envelope.checkText(path, text, line)
-}
-
-func newOtherMessageError(line int, name string) error {
-	return paymentfile.NewError(line, name, "is not a pacs.008 or pacs.004 message")
 }
 
 const unsupportedProblem = "is not supported, and could change whether, when or to whom money moves"
@@ -199,6 +219,7 @@ func (c *elementChecker) checkValue(path []string, value []byte, line int) error
 	switch name, parent := getAncestor(path, 0), getAncestor(path, 1); {
 	case c.reader.messageDepth == 0:
 		return c.envelope.endElement(path, string(value), line)
+	case c.reader.references != nil && !slices.Contains(path, "OrgnlTxRef"): // The agents of a status route no money.
 	case name == "SttlmMtd" && getAncestor(path, 2) == "GrpHdr" && string(value) == "COVE":
 		return c.newRefusal(path, line, "is COVE, so a separate cover payment moves the money")
 	case name == "GrpRtr" && string(value) != "false" && string(value) != "0":
@@ -248,9 +269,25 @@ func (c *elementChecker) checkAgent(path []string, line int) error {
 	case role == "Agt" && getAncestor(path, 3) == "Dbtr" && number != c.member:
 		c.debtorError = paymentfile.NewError(line, "Dbtr/Agt", "is member %d, but member %d submits the file and is not the DbtrAgt", number, c.member)
 	case role == "InstdAgt" || strings.HasPrefix(role, "IntrmyAgt"):
-		c.receivers = append(c.receivers, namedMember{role, number, line, getAncestor(path, 3) == "GrpHdr"})
+		c.addReceiver(namedMember{role, number, line, getAncestor(path, 3) == "GrpHdr"})
 	}
 	return nil
+}
+
+// addReceiver keeps at most two different members for the group and two for the transaction. One of two fails checkReceivers.
+func (c *elementChecker) addReceiver(added namedMember) {
+	const maxCount = 2
+	count := 0
+	for _, agent := range c.receivers {
+		if agent.isInGroup != added.isInGroup {
+			continue
+		}
+		count++
+		if agent.number == added.number || count == maxCount {
+			return
+		}
+	}
+	c.receivers = append(c.receivers, added)
 }
 
 // checkReceivers refuses a route through any member but the one that must own the creditor.

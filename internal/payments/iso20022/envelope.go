@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -13,7 +14,7 @@ import (
 	"mirova.example/viewsync/internal/payments/paymentfile"
 )
 
-// An envelope is everything outside the pacs.008 and pacs.004 messages of a file. An element that holds other
+// An envelope is everything outside the messages of a file. An element that holds other
 // elements may have any name. Any other element is a statement about the file, such as a test flag, so it must be
 // descriptive or have a value that envelopeChecker accepts. docs/reference/iso20022.md summarizes them.
 var (
@@ -41,13 +42,19 @@ var (
 	countedLayouts = map[string][]*messageLayout{
 		"NumCTBlk":    {&transferLayout},
 		"NumRFRBlk":   {&returnLayout},
-		"NbOfDocs":    {&transferLayout, &returnLayout, &statusReportLayout},
-		"TtlNbOfDocs": {&transferLayout, &returnLayout, &statusReportLayout},
+		"NbOfDocs":    messageLayouts,
+		"TtlNbOfDocs": messageLayouts,
 	}
 )
 
 // headerName is the business application header, which accompanies one message.
 const headerName = "AppHdr"
+
+// cancellationElement begins a camt.056.
+const (
+	cancellationElement = "FIToFIPmtCxlReq"
+	cancellationAdvice  = "cancel a payment that has no outcome with viewsync cancel or POST /v1/cancellations, and ask the payee to return a settled one"
+)
 
 // declaredCount is the sum of the count elements with one name, and the line of the last.
 type declaredCount struct {
@@ -58,27 +65,38 @@ type declaredCount struct {
 // envelopeChecker refuses whatever the envelope says that could change whether money moves.
 type envelopeChecker struct {
 	dates *paymentfile.DateParser
+	// otherMessageProblem describes a message that the reader does not expect.
+	otherMessageProblem string
 	// descriptiveDepth is the length of the path of the open descriptive element, or zero.
 	descriptiveDepth int
 	// isLeaf means that no element has ended since the last one began.
 	isLeaf bool
-	// declaredCounts and messageCounts belong to the open root element.
+	// declaredCounts and messageCounts belong to the open root element. The first has only keys of countedLayouts.
 	declaredCounts map[string]declaredCount
 	messageCounts  map[*messageLayout]uint64
 	// unpairedHeaderCount is the number of AppHdr elements in the file, less that of its messages and of the ignored
 	// elements that may be messages. headerLine is the line of the last AppHdr.
 	unpairedHeaderCount int
 	headerLine          int
+	// definition is the MsgDefIdr of a header whose message has not begun.
+	definition xmlField
 }
 
-func newEnvelopeChecker(dates *paymentfile.DateParser) *envelopeChecker {
-	return &envelopeChecker{dates: dates, declaredCounts: map[string]declaredCount{}, messageCounts: map[*messageLayout]uint64{}}
+func newEnvelopeChecker(dates *paymentfile.DateParser, otherMessageProblem string) *envelopeChecker {
+	return &envelopeChecker{
+		dates: dates, otherMessageProblem: otherMessageProblem, declaredCounts: map[string]declaredCount{}, messageCounts: map[*messageLayout]uint64{},
+	}
 }
 
-func (c *envelopeChecker) startElement(path []string, line int) error {
+func (c *envelopeChecker) startElement(path []string, tags []startTag, line int) error {
 	name := getAncestor(path, 0)
-	if len(path) > 1 && slices.Contains(messageOnlyElements, name) {
-		return newOtherMessageError(line, getAncestor(path, 1))
+	switch {
+	case name == cancellationElement:
+		return paymentfile.NewError(line, name, "%s; %s", c.otherMessageProblem, cancellationAdvice)
+	case len(path) > 1 && slices.Contains(messageOnlyElements, name):
+		return paymentfile.NewError(line, getAncestor(path, 1), "%s", c.otherMessageProblem)
+	case getAncestor(path, 1) == "Document" && isForeignMessage(getNamespaceType(tags)):
+		return paymentfile.NewError(line, name, "%s", c.otherMessageProblem)
 	}
 	if c.descriptiveDepth == 0 && slices.Contains(descriptiveEnvelopeElements, name) {
 		c.descriptiveDepth = len(path)
@@ -91,11 +109,21 @@ func (c *envelopeChecker) startElement(path []string, line int) error {
 	return nil
 }
 
-// startMessage records a message at path. It refuses one that a descriptive element only quotes.
-func (c *envelopeChecker) startMessage(path []string, layout *messageLayout, line int) error {
+// startMessage records a message at path. It refuses one that a descriptive element only quotes, and one that its
+// namespace or its header declares to be of another type.
+func (c *envelopeChecker) startMessage(path []string, tags []startTag, layout *messageLayout, line int) error {
 	if c.descriptiveDepth > 0 {
 		return newRefusal(path[:c.descriptiveDepth], line, "contains a message, which may be no order to pay")
 	}
+	// The namespace may be on the prefix of Document alone.
+	declaredType := cmp.Or(getNamespaceType(tags), getNamespaceType(tags[:len(tags)-1]), layout.name)
+	if declaredType != layout.name {
+		return paymentfile.NewError(line, layout.element, "has the namespace of %s, expected that of %s", declaredType, layout.name)
+	}
+	if headerType := cmp.Or(findMessageType(c.definition.text), layout.name); headerType != layout.name {
+		return newRefusal([]string{c.definition.name}, c.definition.line, fmt.Sprintf("names %s, but the message is a %s", headerType, layout.name))
+	}
+	c.definition = xmlField{}
 	if len(path) > 1 {
 		c.messageCounts[layout]++
 	}
@@ -108,6 +136,7 @@ func (c *envelopeChecker) startMessage(path []string, layout *messageLayout, lin
 func (c *envelopeChecker) skipElement(path []string) {
 	if !slices.Contains(path, headerName) && c.unpairedHeaderCount > 0 {
 		c.unpairedHeaderCount--
+		c.definition = xmlField{}
 	}
 	c.isLeaf = false
 }
@@ -183,16 +212,26 @@ func (c *envelopeChecker) checkValue(path []string, value string, line int) erro
 		if _, err := c.dates.ParseSettlementDate(date); err != nil {
 			return newRefusal(path, line, err.Error())
 		}
+	case name == "MsgDefIdr" && getAncestor(path, 1) == headerName && c.unpairedHeaderCount > 0:
+		c.definition = xmlField{name: name, text: value, line: line}
 	case countElementPattern.MatchString(name):
 		count, err := strconv.ParseUint(value, 10, 32)
 		if err != nil {
 			return newRefusal(path, line, fmt.Sprintf("is %.40q, expected a number", value))
 		}
-		c.declaredCounts[name] = declaredCount{count: c.declaredCounts[name].count + count, line: line}
+		if countedLayouts[name] != nil {
+			c.declaredCounts[name] = declaredCount{count: c.declaredCounts[name].count + count, line: line}
+		} else if count > 0 {
+			return newCountError(name, declaredCount{count: count, line: line}, 0)
+		}
 	case c.descriptiveDepth == 0 && !slices.Contains(containerElements, name):
 		return newRefusal(path, line, unsupportedProblem)
 	}
 	return nil
+}
+
+func newCountError(name string, declared declaredCount, actualCount uint64) error {
+	return newRefusal([]string{name}, declared.line, fmt.Sprintf("is %d, but the file has %d such messages", declared.count, actualCount))
 }
 
 // checkCounts compares the declared counts with the messages of the root element that has just ended.
@@ -203,7 +242,7 @@ func (c *envelopeChecker) checkCounts() error {
 			actualCount += c.messageCounts[layout]
 		}
 		if declared := c.declaredCounts[name]; declared.count != actualCount {
-			return newRefusal([]string{name}, declared.line, fmt.Sprintf("is %d, but the file has %d such messages", declared.count, actualCount))
+			return newCountError(name, declared, actualCount)
 		}
 	}
 	clear(c.declaredCounts)

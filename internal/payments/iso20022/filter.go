@@ -9,9 +9,17 @@ import (
 
 // elementFilter hides the elements and attributes in paymentfile.Options.IgnoredElements.
 type elementFilter struct {
-	ignoredNames []string
+	ignoredNames map[string]bool
 	// ignoredDepth is the length of the path of the open ignored element, or zero.
 	ignoredDepth int
+}
+
+func newElementFilter(ignoredNames []string) elementFilter {
+	filter := elementFilter{ignoredNames: map[string]bool{}}
+	for _, name := range ignoredNames {
+		filter.ignoredNames[name] = true
+	}
+	return filter
 }
 
 // skipStart reports whether the element that begins at path is hidden. messageDepth is zero in the envelope.
@@ -36,7 +44,7 @@ func (f *elementFilter) skipEnd(path []string) (isHidden bool) {
 
 func (f *elementFilter) isIgnored(path []string) bool {
 	name := getAncestor(path, 0)
-	return len(f.ignoredNames) > 0 && (slices.Contains(f.ignoredNames, name) || slices.Contains(f.ignoredNames, getAncestor(path, 1)+"/"+name))
+	return len(f.ignoredNames) > 0 && (f.ignoredNames[name] || f.ignoredNames[getAncestor(path, 1)+"/"+name])
 }
 
 // knownAttributes are read, or describe only the markup.
@@ -48,7 +56,7 @@ func (f *elementFilter) checkAttributes(elementName string, attributes []xml.Att
 		if attribute.Name.Space == "xmlns" || attribute.Name.Space == "xsi" || slices.Contains(knownAttributes, attribute.Name.Local) {
 			continue
 		}
-		if name := fmt.Sprintf("@%.*s", maxXMLNameSize, attribute.Name.Local); !slices.Contains(f.ignoredNames, name) {
+		if name := fmt.Sprintf("@%.*s", maxXMLNameSize, attribute.Name.Local); !f.ignoredNames[name] {
 			return newRefusal([]string{elementName, name}, line, unsupportedProblem)
 		}
 	}

@@ -26,17 +26,26 @@ func ReadPayments(input io.Reader, options paymentfile.Options, visit func(payme
 	if options.DecimalSeparator == ',' {
 		return paymentfile.NewError(1, "", "the decimal separator ',' applies only to CSV; amounts in XML have a point")
 	}
-	documents := newDocumentReader(paymentfile.NewTextReader(input))
-	reader := &pacsReader{
-		documents: documents, currency: options.Currency, dates: paymentfile.DateParser{GetToday: options.GetToday}, visit: visit,
-		shortensReferences: options.ShortensReferences, carriesDetails: options.CarriesDetails, layout: &transferLayout,
-		instantTimeout: options.InstantTimeout,
+	reader := newPacsReader(input, options, &transferLayout, &returnLayout)
+	reader.visit = visit
+	return reader.readMessages(options)
+}
+
+func newPacsReader(input io.Reader, options paymentfile.Options, expectedLayouts ...*messageLayout) *pacsReader {
+	return &pacsReader{
+		expectedLayouts: expectedLayouts, layout: expectedLayouts[0], documents: newDocumentReader(paymentfile.NewTextReader(input)),
+		currency: options.Currency, dates: paymentfile.DateParser{GetToday: options.GetToday},
+		shortensReferences: options.ShortensReferences, carriesDetails: options.CarriesDetails, instantTimeout: options.InstantTimeout,
 	}
-	checker := newElementChecker(reader, options)
-	if err := walkXML(documents, checker); err != nil {
+}
+
+// readMessages reads the whole input. Every type of message passes the same elementChecker.
+func (r *pacsReader) readMessages(options paymentfile.Options) error {
+	checker := newElementChecker(r, options)
+	if err := walkXML(r.documents, checker); err != nil {
 		return err
 	}
-	if reader.messageCount == 0 {
+	if r.messageCount == 0 && r.references == nil {
 		return paymentfile.NewError(1, "", "the XML has no element %s, expected a pacs.008 message, or %s of pacs.004", transferLayout.element, returnLayout.element)
 	}
 	return checker.envelope.endFile()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
@@ -23,6 +24,12 @@ const (
 	// maxMarkupSize bounds the raw content of an element from which an ID is reconstructed.
 	maxMarkupSize = 8 * maxFieldSize
 )
+
+// MayHaveMisreadIDs reports whether a cluster that began with genesisVersion can hold such IDs. Those programs cannot open the file
+// of a later one.
+func MayHaveMisreadIDs(genesisVersion protocol.Version) bool {
+	return genesisVersion < protocol.Version4
+}
 
 // getElementMarkup returns the unconverted content of the element that has just ended, which has no children. It
 // returns an empty string for ASCII, which no conversion changes.
@@ -53,11 +60,14 @@ func (d *documentReader) setMisreadIDs(row *paymentfile.Payment, markup string, 
 		candidateEncodings = append(candidateEncodings, d.declaredEncodings[count-1])
 	}
 	for _, omitted := range candidateEncodings {
+		previousID := ""
 		for count := 1; count <= maxStackedEncodings; count++ {
 			paymentID, isValid := readID(slices.Repeat([]encoding.Encoding{omitted}, count))
-			if !isValid {
+			// A conversion that leaves the ID unchanged does so each time.
+			if !isValid || paymentID == previousID {
 				break
 			}
+			previousID = paymentID
 			if paymentID != row.ID && paymentID != row.MisreadID {
 				row.MisreadIDCandidates += paymentID + "\n"
 			}

@@ -24,16 +24,32 @@ const (
 
 	neverReceivedCode = "AG09"
 	// narrativeCode is the status reason code that refers to the additional information.
-	narrativeCode          = "NARR"
-	repeatedInformation    = "repeated: this is the outcome of an earlier submission; it was not executed again"
-	shortenedInformation   = "shortened: the creditor received only the beginning of the remittance information"
-	unknownInformation     = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
-	ambiguousInformation   = "ambiguous: several payments have this OrgnlTxId; state OrgnlUETR, or a payment ID in OrgnlTxId"
-	mismatchInformation    = "mismatch: the payment with this identifier has another "
-	absentInformation      = api.CodeNotFound + ": this member has sent no such payment"
-	directionInformation   = "direction unknown: not among the payments sent; state the MsgId of the sent message in OrgnlMsgId"
-	missingDateInformation = "date missing: not found in the duplicate window; state OrgnlTxRef/IntrBkSttlmDt or AccptncDtTm"
+	narrativeCode        = "NARR"
+	repeatedInformation  = "repeated: this is the outcome of an earlier submission; it was not executed again"
+	shortenedInformation = "shortened: the creditor has not received all of the remittance information"
+	unknownInformation   = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
+	absentInformation    = api.CodeNotFound + ": this member has sent no such payment"
 )
+
+// Uncertainty is the AddtlInf of a status request that gets PDNG with NARR.
+type Uncertainty string
+
+// The causes of uncertainty, apart from NewMismatch.
+const (
+	UncertainAmbiguous  Uncertainty = "ambiguous: several payments have this OrgnlTxId; state OrgnlUETR, or a payment ID in OrgnlTxId"
+	UncertainDirection  Uncertainty = "direction unknown: not among the payments sent; state the MsgId of the sent message in OrgnlMsgId"
+	UncertainDate       Uncertainty = "date missing: not found in the duplicate window; state OrgnlTxRef/IntrBkSttlmDt or AccptncDtTm"
+	UncertainIncoming   Uncertainty = "incoming: not among the payments sent, but a received one matches; state OrgnlUETR or the accounts"
+	UncertainUnsearched Uncertainty = "unsearched: not among the payments sent, and the received ones could not be searched in time; retry"
+	UncertainReturn     Uncertainty = "return not found: state its RtrId in OrgnlTxId, look that ID up, or resend the same pacs.004"
+	UncertainType       Uncertainty = "unsupported: OrgnlMsgNmId names neither a pacs.008 nor a pacs.004"
+	UncertainSpelling   Uncertainty = "misread: an earlier release may have saved this OrgnlTxId in another spelling; resend the message"
+)
+
+// NewMismatch describes a result of Description.FindMismatch.
+func NewMismatch(elementName string) Uncertainty {
+	return Uncertainty("mismatch: the payment with this identifier is not known to have this " + elementName)
+}
 
 // uetrPattern is the schema's UUIDv4Identifier.
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
@@ -151,12 +167,8 @@ type Outcome struct {
 	IsRepeated bool
 	// IsPending means that the payment has no final outcome yet, and IsAbsent that the gateway has never received it.
 	IsPending, IsAbsent bool
-	// IsAmbiguous means that a status request names several payments, and NeedsDate that it may name a forgotten one.
-	IsAmbiguous, NeedsDate bool
-	// NeedsMessageID means that a status request names no sent payment, and may name an incoming one.
-	NeedsMessageID bool
-	// Mismatch is the result of Description.FindMismatch for a status request.
-	Mismatch string
+	// Uncertainty, unless it is empty, says why a status request gets no final status.
+	Uncertainty Uncertainty
 	// Sequence is zero if the payment has no position.
 	Sequence uint64
 	Index    uint32
@@ -185,18 +197,15 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 	case outcome.IsAbsent:
 		status.Status = "RJCT"
 		status.Reasons = []statusReason{{Reason: &reasonCode{Code: neverReceivedCode}, Information: absentInformation}}
-	case outcome.IsAmbiguous:
-		status.setUnknown(ambiguousInformation)
-	case outcome.Mismatch != "":
-		status.setUnknown(mismatchInformation + outcome.Mismatch)
-	case outcome.NeedsMessageID:
-		status.setUnknown(directionInformation)
-	case outcome.NeedsDate:
-		status.setUnknown(missingDateInformation)
+	case outcome.Uncertainty != "":
+		status.setUnknown(string(outcome.Uncertainty))
 	case outcome.Reason == payment.ReasonNotReserved:
 		status.setUnknown(outcome.Reason.String())
 	case outcome.IsUnknown:
 		status.setUnknown(unknownInformation)
+	case outcome.PayeeReason == neverReceivedCode: // From the gateway, that code means that the payment was never sent.
+		status.Status = "RJCT"
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: narrativeCode}, Information: outcome.Reason.String() + ": the payee's code is " + neverReceivedCode}}
 	case outcome.Reason != payment.ReasonNone:
 		status.Status = "RJCT"
 		code := cmp.Or(outcome.PayeeReason, reasonCodes[outcome.Reason], narrativeCode)

@@ -13,17 +13,13 @@ import (
 )
 
 // returnLayout is pacs.004. The fields of identifiers describe the original.
-var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactionElement: "TxInf", fieldPaths: [fieldCount][]string{
+var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactionElement: "TxInf", fieldPaths: addOriginalPaths("TxInf", [fieldCount][]string{
 	messageIDField:        {"GrpHdr", "MsgId"},
 	transactionCountField: {"GrpHdr", "NbOfTxs"},
 	controlSumField:       {"GrpHdr", "CtrlSum"},
 	totalAmountField:      {"GrpHdr", "TtlRtrdIntrBkSttlmAmt"},
 	groupDateField:        {"GrpHdr", "IntrBkSttlmDt"},
 	returnIDField:         {"TxInf", "RtrId"},
-	instructionIDField:    {"TxInf", "OrgnlInstrId"},
-	endToEndIDField:       {"TxInf", "OrgnlEndToEndId"},
-	transactionIDField:    {"TxInf", "OrgnlTxId"},
-	uetrField:             {"TxInf", "OrgnlUETR"},
 	positionField:         {"TxInf", "OrgnlClrSysRef"},
 	originalAmountField:   {"TxInf", "OrgnlIntrBkSttlmAmt"},
 	amountField:           {"TxInf", "RtrdIntrBkSttlmAmt"},
@@ -39,25 +35,38 @@ var returnLayout = messageLayout{name: "pacs.004", element: "PmtRtr", transactio
 	creditorMemberField:   {"TxInf", "RtrChain", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
 	originalDateField:     {"TxInf", "OrgnlIntrBkSttlmDt"},
 
-	referenceAmountField:           {"TxInf", "OrgnlTxRef", "IntrBkSttlmAmt"},
-	referenceDateField:             {"TxInf", "OrgnlTxRef", "IntrBkSttlmDt"},
-	originalDebtorIBANField:        {"TxInf", "OrgnlTxRef", "DbtrAcct", "Id", "IBAN"},
-	originalDebtorOtherField:       {"TxInf", "OrgnlTxRef", "DbtrAcct", "Id", "Othr", "Id"},
-	originalCreditorIBANField:      {"TxInf", "OrgnlTxRef", "CdtrAcct", "Id", "IBAN"},
-	originalCreditorOtherField:     {"TxInf", "OrgnlTxRef", "CdtrAcct", "Id", "Othr", "Id"},
-	originalUnstructuredField:      {"TxInf", "OrgnlTxRef", "RmtInf", "Ustrd"},
-	originalCreditorReferenceField: {"TxInf", "OrgnlTxRef", "RmtInf", "Strd", "CdtrRefInf", "Ref"},
-	payerClearingSystemField:       {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	payerMemberField:               {"TxInf", "OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
-	payeeClearingSystemField:       {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	payeeMemberField:               {"TxInf", "OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
-	partyClearingSystemField:       {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	partyMemberField:               {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
-	payerPartyClearingSystemField:  {"TxInf", "OrgnlTxRef", "Dbtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	payerPartyMemberField:          {"TxInf", "OrgnlTxRef", "Dbtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
-	payeePartyClearingSystemField:  {"TxInf", "OrgnlTxRef", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
-	payeePartyMemberField:          {"TxInf", "OrgnlTxRef", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
-}}
+	referenceAmountField:     {"TxInf", "OrgnlTxRef", "IntrBkSttlmAmt"},
+	partyClearingSystemField: {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+	partyMemberField:         {"TxInf", "RtrChain", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+})}
+
+// addOriginalPaths returns paths with the fields by which transactionElement describes an earlier payment.
+func addOriginalPaths(transactionElement string, paths [fieldCount][]string) [fieldCount][]string {
+	for index, path := range map[int][]string{
+		instructionIDField:             {"OrgnlInstrId"},
+		endToEndIDField:                {"OrgnlEndToEndId"},
+		transactionIDField:             {"OrgnlTxId"},
+		uetrField:                      {"OrgnlUETR"},
+		referenceDateField:             {"OrgnlTxRef", "IntrBkSttlmDt"},
+		originalDebtorIBANField:        {"OrgnlTxRef", "DbtrAcct", "Id", "IBAN"},
+		originalDebtorOtherField:       {"OrgnlTxRef", "DbtrAcct", "Id", "Othr", "Id"},
+		originalCreditorIBANField:      {"OrgnlTxRef", "CdtrAcct", "Id", "IBAN"},
+		originalCreditorOtherField:     {"OrgnlTxRef", "CdtrAcct", "Id", "Othr", "Id"},
+		originalUnstructuredField:      {"OrgnlTxRef", "RmtInf", "Ustrd"},
+		originalCreditorReferenceField: {"OrgnlTxRef", "RmtInf", "Strd", "CdtrRefInf", "Ref"},
+		payerClearingSystemField:       {"OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+		payerMemberField:               {"OrgnlTxRef", "DbtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+		payeeClearingSystemField:       {"OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+		payeeMemberField:               {"OrgnlTxRef", "CdtrAgt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+		payerPartyClearingSystemField:  {"OrgnlTxRef", "Dbtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+		payerPartyMemberField:          {"OrgnlTxRef", "Dbtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+		payeePartyClearingSystemField:  {"OrgnlTxRef", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "ClrSysId", "Prtry"},
+		payeePartyMemberField:          {"OrgnlTxRef", "Cdtr", "Agt", "FinInstnId", "ClrSysMmbId", "MmbId"},
+	} {
+		paths[index] = append([]string{transactionElement}, path...)
+	}
+	return paths
+}
 
 // newReturn returns the open transaction without its amount and date.
 func (r *pacsReader) newReturn() (paymentfile.Payment, error) {

@@ -80,13 +80,35 @@ const (
 	payerPartyMemberField
 	payeePartyClearingSystemField
 	payeePartyMemberField
+	// The fields below belong to a transaction or a group of pacs.002 or pacs.028.
+	originalMessageIDField
+	originalMessageNameField
+	statusField
+	groupMessageIDField
+	groupMessageNameField
+	groupStatusField
+	groupReasonField
+	groupOtherReasonField
+	groupCountField
+	groupSumField
+	detailedCountField
+	detailedStatusField
 	fieldCount
 )
 
 // messageLayout describes one type of message. fieldPaths are relative to element.
 type messageLayout struct {
 	name, element, transactionElement string
-	fieldPaths                        [fieldCount][]string
+	// groupElement describes the original message in a pacs.002 or pacs.028.
+	groupElement string
+	fieldPaths   [fieldCount][]string
+}
+
+// messageLayouts lists every type of message that is read.
+var messageLayouts = []*messageLayout{&transferLayout, &returnLayout, &statusReportLayout, &statusRequestLayout}
+
+func (l *messageLayout) isTransactionOrGroup(relativePath []string) bool {
+	return len(relativePath) == 1 && (relativePath[0] == l.transactionElement || relativePath[0] == l.groupElement)
 }
 
 // findField returns the index of the field with relativePath, or -1.
@@ -127,14 +149,35 @@ type xmlField struct {
 	name string
 	text string
 	line int
+	// joined holds text once that has several parts, so that a further part copies no earlier one.
+	joined *strings.Builder
 	// markup is the result of getElementMarkup.
 	markup string
 	// isUnqualifiedMember marks an MmbId in OrgnlTxRef that is a member number although it has no ClrSysId.
 	isUnqualifiedMember bool
 }
 
-// pacsReader finds pacs.008 and pacs.004 messages in any envelope.
+// appendText adds value to text, after separator unless one of the two is empty.
+func (f *xmlField) appendText(separator, value string) {
+	if f.text == "" || value == "" {
+		f.text += value
+		return
+	}
+	if f.joined == nil {
+		f.joined = &strings.Builder{}
+		f.joined.WriteString(f.text)
+	}
+	f.joined.WriteString(separator)
+	f.joined.WriteString(value)
+	f.text = f.joined.String()
+}
+
+// pacsReader finds the messages with expectedLayouts in any envelope.
 type pacsReader struct {
+	expectedLayouts []*messageLayout
+	// references is nil for pacs.008 and pacs.004, whose transactions go to visit.
+	references *referenceList
+
 	documents          *documentReader
 	currency           payment.Currency
 	dates              paymentfile.DateParser
@@ -153,17 +196,18 @@ type pacsReader struct {
 	transactionLine  int
 	transactionCount int
 	totalAmount      int64
-	// hasUnreadRemittance means that the open transaction has text in RmtInf that belongs to no field.
-	hasUnreadRemittance bool
+	// unreadRemittance is the first element in RmtInf of the open transaction whose text belongs to no field.
+	unreadRemittance xmlField
 }
 
 func (r *pacsReader) startElement(path []string, attributes []xml.Attr, line int) error {
 	name := path[len(path)-1]
 	switch {
-	case name == r.layout.transactionElement && r.messageDepth > 0 && len(path) == r.messageDepth+1:
+	case r.messageDepth > 0 && r.layout.isTransactionOrGroup(path[r.messageDepth:]):
 		clear(r.fields[instructionIDField:])
 		r.details = detailFields{}
-		r.transactionLine, r.hasUnreadRemittance = line, false
+		r.transactionLine = line
+		r.unreadRemittance = xmlField{}
 	case name == r.layout.transactionElement:
 		return paymentfile.NewError(line, name, "is not directly inside %s, expected a %s message", r.layout.element, r.layout.name)
 	case r.messageDepth == 0:
@@ -175,20 +219,36 @@ func (r *pacsReader) startElement(path []string, attributes []xml.Attr, line int
 		r.startMessage(path)
 	case slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[amountField]), slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[totalAmountField]),
 		slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[originalAmountField]), slices.Equal(path[r.messageDepth:], r.layout.fieldPaths[referenceAmountField]):
-		index := slices.IndexFunc(attributes, func(attribute xml.Attr) bool { return attribute.Name.Local == "Ccy" })
-		if index < 0 {
-			return paymentfile.NewError(line, name, "has no attribute Ccy, expected %s", r.currency.Code)
+		return r.checkCurrency(name, attributes, line)
+	}
+	return nil
+}
+
+// checkCurrency checks every attribute Ccy of the amount with name. Only an amount that moves no money may have none.
+func (r *pacsReader) checkCurrency(name string, attributes []xml.Attr, line int) error {
+	hasCurrency := false
+	for _, attribute := range attributes {
+		if attribute.Name.Local != "Ccy" || attribute.Name.Space == "xmlns" {
+			continue
 		}
-		if actual := attributes[index].Value; actual != r.currency.Code {
-			return paymentfile.NewError(line, name, "has currency %.40q, expected the cluster's currency %s", actual, r.currency.Code)
+		if attribute.Value != r.currency.Code {
+			return paymentfile.NewError(line, name, "has currency %.40q, expected the cluster's currency %s", attribute.Value, r.currency.Code)
 		}
+		hasCurrency = true
+	}
+	if !hasCurrency && r.references == nil {
+		return paymentfile.NewError(line, name, "has no attribute Ccy, expected %s", r.currency.Code)
 	}
 	return nil
 }
 
 // startMessage does nothing unless path ends with the element of a message.
 func (r *pacsReader) startMessage(path []string) {
-	for _, layout := range []*messageLayout{&transferLayout, &returnLayout} {
+	// A pacs.002 or pacs.028 comes alone, so a second one is refused as a part of the envelope.
+	if r.references != nil && r.messageCount > 0 {
+		return
+	}
+	for _, layout := range r.expectedLayouts {
 		if path[len(path)-1] != layout.element {
 			continue
 		}
@@ -209,17 +269,15 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 		r.messageDepth = 0
 		return r.checkTotals(line)
 	}
-	if len(relativePath) == 1 && relativePath[0] == r.layout.transactionElement {
+	if r.layout.isTransactionOrGroup(relativePath) {
+		if r.references != nil {
+			return r.completeReference(relativePath[0])
+		}
 		return r.completeTransaction()
 	}
 	index := r.layout.findField(relativePath)
 	if index < 0 {
-		if relativePath[0] == transferLayout.transactionElement {
-			r.details.addElement(relativePath[1:], text, line)
-		}
-		// CdtrRefInf/Tp only classifies the reference.
-		isRemittance := len(relativePath) > 1 && relativePath[1] == "RmtInf" && !slices.Contains(relativePath, "CdtrRefInf")
-		r.hasUnreadRemittance = r.hasUnreadRemittance || isRemittance && len(bytes.TrimSpace(text)) > 0
+		r.addOtherElement(relativePath, text, line)
 		return nil
 	}
 	field, value := &r.fields[index], string(bytes.TrimSpace(text))
@@ -234,15 +292,26 @@ func (r *pacsReader) endElement(path []string, text []byte, line int) error {
 		return paymentfile.NewError(line, strings.Join(relativePath, "/"), "comes after a transaction that it applies to")
 	case field.line == 0:
 		*field = xmlField{name: strings.Join(relativePath[1:], "/"), text: value, line: line, markup: r.documents.getElementMarkup()}
-	case index == returnReasonField || index == otherReasonField: // A return keeps its first reason.
+	case slices.Contains([]int{returnReasonField, otherReasonField, groupReasonField, groupOtherReasonField}, index): // The first reason counts.
 	case !isRemittance:
 		return paymentfile.NewError(line, field.name, "is repeated; the first is on line %d", field.line)
 	case len(field.text)+len(value) > maxRemittanceSize:
 		return paymentfile.NewError(line, field.name, "has more than %d bytes in all", maxRemittanceSize)
-	case value != "":
-		field.text = strings.TrimSpace(field.text + " " + value)
+	default:
+		field.appendText(" ", value)
 	}
 	return nil
+}
+
+// addOtherElement takes an element of the open message that has no entry in fieldPaths.
+func (r *pacsReader) addOtherElement(relativePath []string, text []byte, line int) {
+	switch {
+	case r.references != nil:
+		r.addOtherReferenceElement(relativePath, text, line)
+	case relativePath[0] == transferLayout.transactionElement:
+		r.details.addElement(relativePath[1:], text, line)
+		r.addUnreadRemittance(relativePath[1:], text, line)
+	}
 }
 
 // chooseField returns the first of the fields that has a value, or an empty one called name.
@@ -303,7 +372,8 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 	if err != nil {
 		return paymentfile.Payment{}, err
 	}
-	isShortened := transfer.Reference != reference.text || !strings.Contains(reference.text, r.fields[creditorReferenceField].text) || r.hasUnreadRemittance
+	lostRemittance := r.findLostRemittance(reference)
+	isShortened := transfer.Reference != reference.text || lostRemittance.line != 0
 	row := paymentfile.Payment{Transfer: transfer, Line: r.transactionLine, HasShortenedReference: isShortened, Original: paymentfile.OriginalIDs{
 		MessageID:     r.fields[messageIDField].text,
 		MessageName:   r.messageName,
@@ -314,8 +384,27 @@ func (r *pacsReader) newPayment() (paymentfile.Payment, error) {
 	}}
 	row.HasOmittedDetails = hasOmittedDetails
 	row.RepeatOnlyError = paymentfile.CheckNewID(id.text, id.line, id.name)
+	if lostRemittance.line != 0 && !r.shortensReferences {
+		row.RepeatOnlyError = cmp.Or(row.RepeatOnlyError,
+			paymentfile.NewError(lostRemittance.line, lostRemittance.name, "would not reach the payee; to pay without it, pass --shorten-references"))
+	}
 	r.documents.setMisreadIDs(&row, id.markup, func(text string) string { return text })
-	return row, nil
+	return row, r.markMissingDeadline(&row)
+}
+
+// markMissingDeadline lets an instant payment that cannot wait for its payee only repeat a saved payment. Before
+// payment.CompactVersion no payee can ask to be waited for.
+func (r *pacsReader) markMissingDeadline(row *paymentfile.Payment) error {
+	instrument := r.chooseField("", instrumentField, groupInstrumentField)
+	if instrument.text != instantInstrument || row.RequiresAcceptance {
+		return nil
+	}
+	hasDeadlines, err := r.carriesDetails()
+	if hasDeadlines {
+		row.RepeatOnlyError = cmp.Or(row.RepeatOnlyError, paymentfile.NewError(instrument.line, instrument.name,
+			"is INST, but the payment has no deadline for the payee's acceptance; set GrpHdr/XpryDtTm, or pass --instant-timeout; to pay without acceptance, pass --ignore-element LclInstrm"))
+	}
+	return err
 }
 
 func (r *pacsReader) readCreditorMember(transfer *payment.Transfer) error {
@@ -387,6 +476,9 @@ func (r *pacsReader) parseAmountField(field xmlField) (int64, error) {
 }
 
 func (r *pacsReader) checkTotals(endLine int) error {
+	if r.references != nil {
+		return nil
+	}
 	if r.layout == &returnLayout && r.transactionCount == 0 {
 		return paymentfile.NewError(endLine, r.layout.transactionElement, "is missing; the return of a whole group must list each payment")
 	}

@@ -1,89 +1,126 @@
 package iso20022
 
 import (
+	"cmp"
 	"io"
 	"strings"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
+// MaxStatusRequests bounds the transactions that ReadStatusRequests returns.
+const MaxStatusRequests = 100
+
+// statusRequestLayout is pacs.028.
+var statusRequestLayout = messageLayout{
+	name: "pacs.028", element: "FIToFIPmtStsReq", groupElement: "OrgnlGrpInf", transactionElement: "TxInf",
+	fieldPaths: addOriginalPaths("TxInf", [fieldCount][]string{
+		groupMessageIDField:      {"OrgnlGrpInf", "OrgnlMsgId"},
+		groupMessageNameField:    {"OrgnlGrpInf", "OrgnlMsgNmId"},
+		originalMessageIDField:   {"TxInf", "OrgnlGrpInf", "OrgnlMsgId"},
+		originalMessageNameField: {"TxInf", "OrgnlGrpInf", "OrgnlMsgNmId"},
+		acceptanceTimeField:      {"TxInf", "AccptncDtTm"},
+		positionField:            {"TxInf", "ClrSysRef"},
+		amountField:              {"TxInf", "OrgnlTxRef", "IntrBkSttlmAmt"},
+	}),
+}
+
 // StatusRequest asks for the outcome of one of the member's payments.
 type StatusRequest struct {
-	// TransactionID, UETR in lower case, or both are set.
-	TransactionID, UETR string
-	// EarliestDay is a business day before which the payment has not executed, or 0 if the request implies none.
-	EarliestDay payment.Date
-	// NamesSentMessage means that OrgnlMsgId is that of a message from the member. Otherwise a payee may be asking.
-	NamesSentMessage bool
-	// Description must be true of the payment that is found.
-	Description Description
+	// Description must be true of the payment that is found. Its selector has a TransactionID, a UETR, or both.
+	Description
 	// Original has the identifiers that the request states.
 	Original paymentfile.OriginalIDs
 }
 
-// ReadStatusRequests reads a pacs.028. An error in the content is a *paymentfile.Error.
-func ReadStatusRequests(input io.Reader, clusterID protocol.Hash) ([]StatusRequest, error) {
-	reader := &referenceReader{layout: &statusRequestLayout}
-	references, err := readReferences(input, reader, reader)
+// ReadStatusRequests reads a pacs.028. It uses ClusterID, Currency and IgnoredElements of options. An error in the content is a
+// *paymentfile.Error.
+func ReadStatusRequests(input io.Reader, options paymentfile.Options) ([]StatusRequest, error) {
+	references, err := readReferences(input, options, &statusRequestLayout, MaxStatusRequests)
 	if err != nil {
 		return nil, err
 	}
 	requests := make([]StatusRequest, len(references))
 	for index := range references {
-		requests[index], err = references[index].parseStatusRequest(clusterID)
-		if err != nil {
+		current := &references[index]
+		if strings.HasPrefix(current.MessageID, getMessageIDPrefix(options.ClusterID)) {
+			return nil, paymentfile.NewError(current.line, "OrgnlMsgId", "names an incoming payment, expected one that the member has sent; read the stream instead")
+		}
+		if err := current.checkIdentifiers(); err != nil {
 			return nil, err
 		}
+		original := paymentfile.OriginalIDs{TransactionID: current.transactionID, UETR: current.uetr}
+		if current.MessageName != "" && IsISOIdentifier(current.MessageName) {
+			original.MessageID = current.MessageID
+			original.MessageName = current.MessageName
+		}
+		requests[index] = StatusRequest{Description: current.Description, Original: original}
 	}
 	return requests, nil
 }
 
-// parseStatusRequest needs TxId or UETR. The payment may exist although no payment has another of its identifiers as its ID.
-func (r *reference) parseStatusRequest(clusterID protocol.Hash) (request StatusRequest, err error) {
-	messageID := r.fields["OrgnlMsgId"]
-	if strings.HasPrefix(messageID, getMessageIDPrefix(clusterID)) {
-		return request, paymentfile.NewError(r.line, "OrgnlMsgId", "names an incoming payment, expected one that the member has sent; read the stream instead")
+// checkIdentifiers needs TxId or UETR. The payment may exist although no payment has another of its identifiers as its ID.
+func (r *reference) checkIdentifiers() error {
+	stated := &r.Selector
+	switch {
+	case stated.TransactionID == "" && stated.UETR == "":
+		return paymentfile.NewError(r.line, "OrgnlTxId", "is missing, and so is OrgnlUETR")
+	case payment.ValidateUETR(stated.UETR) != nil:
+		return paymentfile.NewError(r.line, "OrgnlUETR", "is %.40q, expected a UUID", r.uetr)
+	case stated.TransactionID == "":
+		return nil
 	}
-	request.NamesSentMessage = messageID != "" && !strings.EqualFold(messageID, placeholderID)
-	// The lookup compares the two other identifiers.
-	description := r.getDescription()
-	request.Description = Description{EndToEndID: description.EndToEndID, Amount: description.Amount}
-	original := paymentfile.OriginalIDs{TransactionID: r.fields["OrgnlTxId"], UETR: r.fields["OrgnlUETR"]}
-	if name := r.fields["OrgnlMsgNmId"]; name != "" && IsISOIdentifier(name) {
-		original.MessageID = messageID
-		original.MessageName = name
-	}
-	request.Original = original
-	if paymentID := original.TransactionID; paymentID != "" && !strings.EqualFold(paymentID, placeholderID) {
-		if err := paymentfile.CheckNewID(paymentID, r.line, "OrgnlTxId"); err != nil {
-			return request, err
-		}
-		request.TransactionID = paymentID
-	}
-	if uetr := strings.ToLower(original.UETR); uetr != "" {
-		if payment.ValidateUETR(uetr) != nil {
-			return request, paymentfile.NewError(r.line, "OrgnlUETR", "is %.40q, expected a UUID", original.UETR)
-		}
-		request.UETR = uetr
-	}
-	if request.TransactionID == "" && request.UETR == "" {
-		return request, paymentfile.NewError(r.line, "OrgnlTxId", "is missing, and so is OrgnlUETR")
-	}
-	request.EarliestDay, err = r.parseEarliestDay()
-	return request, err
+	return paymentfile.CheckNewID(stated.TransactionID, r.line, "OrgnlTxId")
 }
 
-// acceptanceDayMargin bounds the number of days by which a business day precedes the date of the same instant in any time zone.
-const acceptanceDayMargin = 2
+// GetEarliestDay returns a business day before which the payment has not executed, or 0 if the request implies none.
+func (r *StatusRequest) GetEarliestDay() payment.Date {
+	return cmp.Or(r.Selector.Date, max(r.acceptanceDate, acceptanceDayMargin)-acceptanceDayMargin)
+}
 
-func (r *reference) parseEarliestDay() (payment.Date, error) {
-	date, err := parseOriginalDate(xmlField{name: "OrgnlTxRef/IntrBkSttlmDt", text: r.fields["IntrBkSttlmDt"], line: r.line})
-	if date != 0 || err != nil {
-		return date, err
+// HasMessageID reports whether the request names the message that carried the payment.
+func (r *StatusRequest) HasMessageID() bool {
+	return r.MessageID != "" && !strings.EqualFold(r.MessageID, placeholderID)
+}
+
+// NamesReturn reports whether OrgnlMsgNmId is that of a pacs.004.
+func (r *StatusRequest) NamesReturn() bool {
+	return findMessageType(r.MessageName) == returnLayout.name
+}
+
+// NamesOtherMessage reports whether OrgnlMsgNmId is that of an ISO 20022 message that moves no money in the ledger.
+func (r *StatusRequest) NamesOtherMessage() bool {
+	messageType := findMessageType(r.MessageName)
+	return messageType != "" && messageType != transferLayout.name && messageType != returnLayout.name
+}
+
+// FindMessageMismatch is FindMismatch for the message that carried saved. The ledger stores no MsgId. But a payment whose ID is not
+// its TxId came in no pacs.008, so OrgnlMsgId stands for that ID, and tells it from other payments with that TxId.
+func (r *StatusRequest) FindMessageMismatch(saved *SavedPayment) string {
+	isFoundByUniqueID := r.Selector.UETR != "" || saved.hasID(r.Selector.TransactionID)
+	switch {
+	case findMessageType(r.MessageName) != "" && r.NamesReturn() != (saved.Purpose == payment.PurposeReturn):
+		return "OrgnlMsgNmId"
+	case r.HasMessageID() && !isFoundByUniqueID && !saved.hasID(r.MessageID):
+		return "OrgnlMsgId"
 	}
-	dateText, _, _ := strings.Cut(r.fields["AccptncDtTm"], "T")
-	date, err = parseOriginalDate(xmlField{name: "AccptncDtTm", text: dateText, line: r.line})
-	return max(date, acceptanceDayMargin) - acceptanceDayMargin, err
+	return ""
+}
+
+// FindReturnMismatch is FindMismatch for a return that OrgnlTxId names. A return has no other identifier of its own, so the
+// others are those of original, as in its pacs.004. OrgnlTxRef may describe either of the two.
+func (r *StatusRequest) FindReturnMismatch(returned, original *SavedPayment) string {
+	asReturn := *returned
+	asReturn.UETR = cmp.Or(original.UETR, original.ID)
+	asReturn.InstructionID = original.InstructionID
+	asOriginal := *original
+	asOriginal.UETR = asReturn.UETR
+	asOriginal.ID = returned.ID
+	asOriginal.Position = returned.Position
+	asOriginal.Time = returned.Time
+	if r.FindMismatch(&asOriginal) == "" {
+		return ""
+	}
+	return r.FindMismatch(&asReturn)
 }

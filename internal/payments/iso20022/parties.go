@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -17,6 +18,9 @@ var detailPaths = map[string]string{
 	"Purp/Cd": "purpose_code",
 }
 
+// maxDetailDepth is the length of the longest key of detailPaths.
+const maxDetailDepth = 3
+
 // detailFields holds the elements of a transaction's payment.Details, in the order of payment.DetailNames.
 type detailFields [len(payment.DetailNames)]xmlField
 
@@ -26,7 +30,7 @@ func (d *detailFields) addElement(path []string, text []byte, line int) {
 	if len(path) > 2 && path[1] == "PstlAdr" && path[2] != "AdrTp" {
 		path = path[:2]
 	}
-	if len(text) == 0 || len(path) < 2 || len(path) > 3 {
+	if len(text) == 0 || len(path) < 2 || len(path) > maxDetailDepth {
 		return
 	}
 	name := strings.Join(path, "/")
@@ -40,8 +44,28 @@ func (d *detailFields) addElement(path []string, text []byte, line int) {
 	case field.line == 0:
 		*field = xmlField{name: name, text: value, line: line}
 	case len(field.text) <= payment.MaxDetailsSize: // A longer text is refused anyway.
-		field.text += ", " + value
+		field.appendText(", ", value)
 	}
+}
+
+// addUnreadRemittance keeps the first element of RmtInf that has text and is no field. path is relative to the parent of RmtInf.
+func (r *pacsReader) addUnreadRemittance(path []string, text []byte, line int) {
+	if r.unreadRemittance.line != 0 || len(path) == 0 || path[0] != "RmtInf" || len(bytes.TrimSpace(text)) == 0 {
+		return
+	}
+	// CdtrRefInf/Tp only classifies the reference.
+	if !slices.Contains(path, "CdtrRefInf") {
+		const maxNameDepth = 3
+		r.unreadRemittance = xmlField{name: strings.Join(path[:min(len(path), maxNameDepth)], "/"), line: line}
+	}
+}
+
+// findLostRemittance returns an element of the open payment's RmtInf whose text reference lacks, or an empty field.
+func (r *pacsReader) findLostRemittance(reference xmlField) xmlField {
+	if creditorReference := r.fields[creditorReferenceField]; !strings.Contains(reference.text, creditorReference.text) {
+		return creditorReference
+	}
+	return r.unreadRemittance
 }
 
 // isLostPartyElement reports whether the element at path, which is relative to its message, describes a customer in a way that

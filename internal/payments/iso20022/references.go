@@ -1,209 +1,133 @@
 package iso20022
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/xml"
-	"errors"
 	"io"
-	"maps"
 	"slices"
-	"strings"
 
-	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/payment"
 )
 
-// MessageKind selects the function that reads a message.
-type MessageKind int
-
-// The kinds of ReadPayments, ReadDecisions and ReadStatusRequests.
-const (
-	KindPayments MessageKind = iota
-	KindDecisions
-	KindStatusRequests
-)
-
-// MaxStatusRequests bounds the transactions that ReadStatusRequests returns.
-const MaxStatusRequests = 100
-
-// referenceLayout describes a message whose transactions refer to earlier payments.
-type referenceLayout struct {
-	element, groupElement, transactionElement string
-	maxCount                                  int
-	// fieldNames maps each path that is read, relative to groupElement or transactionElement, to its key in a reference.
-	fieldNames map[string]string
-}
-
-var (
-	decisionLayout = referenceLayout{
-		element: "FIToFIPmtStsRpt", groupElement: "OrgnlGrpInfAndSts", transactionElement: "TxInfAndSts", maxCount: api.MaxDecisions,
-		fieldNames: map[string]string{
-			"OrgnlMsgId": "OrgnlMsgId", "OrgnlGrpInf/OrgnlMsgId": "OrgnlMsgId", "GrpSts": "GrpSts", "TxSts": "TxSts", "StsRsnInf/Rsn/Cd": "Cd",
-			"StsRsnInf/Rsn/Prtry": "Prtry", "OrgnlTxId": "OrgnlTxId", "OrgnlUETR": "OrgnlUETR", "OrgnlEndToEndId": "OrgnlEndToEndId",
-			"OrgnlTxRef/IntrBkSttlmAmt": "IntrBkSttlmAmt",
-		},
-	}
-	statusRequestLayout = referenceLayout{
-		element: "FIToFIPmtStsReq", groupElement: "OrgnlGrpInf", transactionElement: "TxInf", maxCount: MaxStatusRequests,
-		fieldNames: map[string]string{
-			"OrgnlMsgId": "OrgnlMsgId", "OrgnlGrpInf/OrgnlMsgId": "OrgnlMsgId", "OrgnlMsgNmId": "OrgnlMsgNmId", "OrgnlGrpInf/OrgnlMsgNmId": "OrgnlMsgNmId",
-			"OrgnlTxId": "OrgnlTxId", "OrgnlUETR": "OrgnlUETR", "OrgnlTxRef/IntrBkSttlmDt": "IntrBkSttlmDt", "AccptncDtTm": "AccptncDtTm",
-			"OrgnlEndToEndId": "OrgnlEndToEndId", "OrgnlTxRef/IntrBkSttlmAmt": "IntrBkSttlmAmt",
-		},
-	}
-)
-
-var errKindFound = errors.New("the kind of the message is known")
-
-// kindFinder stops at the first message.
-type kindFinder struct{ kind MessageKind }
-
-func (f *kindFinder) startElement(path []string, _ []xml.Attr, _ int) error {
-	switch getAncestor(path, 0) {
-	case decisionLayout.element:
-		f.kind = KindDecisions
-	case statusRequestLayout.element:
-		f.kind = KindStatusRequests
-	case transferLayout.element, returnLayout.element:
-	default:
-		return nil
-	}
-	return errKindFound
-}
-
-func (*kindFinder) endElement([]string, []byte, int) error { return nil }
-
-func (*kindFinder) checkText([]string, []byte, int) error { return nil }
-
-// FindMessageKind returns the kind of the first message that begins in the first 64 KiB of content, or else KindPayments.
-func FindMessageKind(content []byte) MessageKind {
-	const maxHeaderSize = 64 << 10
-	var finder kindFinder
-	input := bytes.NewReader(content[:min(len(content), maxHeaderSize)])
-	_ = walkXML(newDocumentReader(paymentfile.NewTextReader(input)), &finder) // The reader of the kind reports invalid content.
-	return finder.kind
-}
-
-// reference is a transaction with the fields of its group, or a group without transactions.
+// reference is a transaction or a group of a pacs.002 or pacs.028, which refers to an earlier payment.
 type reference struct {
-	line   int
-	fields map[string]string
+	line int
+	// The description of a group has only its message.
+	Description
+	// status is TxSts. reasonCode is the first Cd of the transaction, or else of its group.
+	status, reasonCode string
+	hasReason          bool
+	// uetr and transactionID are as the message has them.
+	uetr, transactionID string
+	// group is never nil. It is empty for a transaction of a message without a group.
+	group *groupFields
 }
 
-// referenceReader reads one message. See decisionChecker for the elements that it skips.
-type referenceReader struct {
-	layout *referenceLayout
-	// messageDepth is the length of the path of the open message, or zero.
-	messageDepth         int
-	hasMessage           bool
+// groupFields are the elements that only a group has.
+type groupFields struct {
+	status     string
+	count, sum xmlField
+	// detailedStatuses holds each DtldSts whose DtldNbOfTxs is not zero.
+	detailedStatuses []string
+}
+
+// referenceList holds the references of one message.
+type referenceList struct {
+	maxCount             int
 	groups, transactions []reference
-	// current is nil outside a group and a transaction.
-	current map[string]string
+	// detailedStatuses belongs to the open group.
+	detailedStatuses []string
 }
 
-func (r *referenceReader) startElement(path []string, _ []xml.Attr, line int) error {
-	name := getAncestor(path, 0)
-	switch {
-	case r.messageDepth == 0 && name == r.layout.element && !r.hasMessage:
-		r.messageDepth = len(path)
-		r.hasMessage = true
-	case r.messageDepth == 0 && slices.Contains(messageOnlyElements, name):
-		return paymentfile.NewError(line, getAncestor(path, 1), "is a second message; send %s alone", r.layout.element)
-	case r.messageDepth == 0 || len(path) > r.messageDepth+1:
-	case name != r.layout.groupElement && name != r.layout.transactionElement:
-		r.current = nil
-	default:
-		list := &r.transactions
-		if name == r.layout.groupElement {
-			list = &r.groups
-		}
-		if len(*list) == r.layout.maxCount {
-			return paymentfile.NewError(line, name, "occurs more than %d times", r.layout.maxCount)
-		}
-		r.current = map[string]string{}
-		*list = append(*list, reference{line: line, fields: r.current})
-	}
-	return nil
-}
-
-func (r *referenceReader) endElement(path []string, text []byte, line int) error {
-	if len(path) == r.messageDepth {
-		r.messageDepth = 0
-		r.current = nil
-	}
-	if r.current == nil {
-		return nil
-	}
-	name, isRead := r.layout.fieldNames[strings.Join(path[r.messageDepth+1:], "/")]
-	_, isRepeated := r.current[name]
-	switch {
-	case !isRead || isRepeated && (name == "Cd" || name == "Prtry"): // A rejection keeps its first reason.
-	case isRepeated:
-		return paymentfile.NewError(line, name, "is repeated")
-	case len(text) > maxFieldSize:
-		return paymentfile.NewError(line, name, "has more than %d bytes", maxFieldSize)
-	default:
-		r.current[name] = string(bytes.TrimSpace(text))
-	}
-	return nil
-}
-
-func (*referenceReader) checkText([]string, []byte, int) error { return nil }
-
-// readReferences returns at least one reference. visitor is reader, or passes the elements to it.
-func readReferences(input io.Reader, reader *referenceReader, visitor xmlVisitor) ([]reference, error) {
-	layout := reader.layout
-	if err := walkXML(newDocumentReader(paymentfile.NewTextReader(input)), visitor); err != nil {
+// readReferences reads one message with layout, and returns from one to maxCount references.
+func readReferences(input io.Reader, options paymentfile.Options, layout *messageLayout, maxCount int) ([]reference, error) {
+	// Neither message can be postponed, so its envelope may have any date.
+	options.GetToday = func() (payment.Date, error) { return payment.CurrentDay, nil }
+	list := &referenceList{maxCount: maxCount}
+	reader := newPacsReader(input, options, layout)
+	reader.references = list
+	if err := reader.readMessages(options); err != nil {
 		return nil, err
 	}
 	switch {
-	case len(reader.groups)+len(reader.transactions) == 0:
+	case len(list.groups)+len(list.transactions) == 0:
 		return nil, paymentfile.NewError(1, layout.transactionElement, "is missing")
-	case len(reader.transactions) == 0:
-		return reader.groups, nil
-	case len(reader.groups) > 1:
-		return nil, paymentfile.NewError(reader.groups[1].line, layout.groupElement, "is repeated, expected at most one beside %s", layout.transactionElement)
+	case len(list.transactions) == 0:
+		return list.groups, nil
+	case len(list.groups) > 1:
+		return nil, paymentfile.NewError(list.groups[1].line, layout.groupElement, "is repeated, expected at most one beside %s", layout.transactionElement)
+	case len(list.groups) == 0:
+		return list.transactions, nil
 	}
-	for _, group := range reader.groups {
-		for index, transaction := range reader.transactions {
-			messageID := cmp.Or(transaction.fields["OrgnlMsgId"], group.fields["OrgnlMsgId"])
-			if expected := group.fields["OrgnlMsgId"]; messageID != expected {
-				return nil, paymentfile.NewError(transaction.line, "OrgnlMsgId", "is %.40q, but that of %s is %.40q", messageID, layout.groupElement, expected)
-			}
-			merged := maps.Clone(group.fields)
-			maps.Copy(merged, transaction.fields)
-			reader.transactions[index].fields = merged
+	for index := range list.transactions {
+		if err := list.transactions[index].inheritGroup(&list.groups[0], layout); err != nil {
+			return nil, err
 		}
 	}
-	return reader.transactions, nil
+	return list.transactions, nil
 }
 
-// Description holds what a status or a status request says about its payment. An empty field says nothing.
-type Description struct{ TransactionID, UETR, EndToEndID, Amount string }
-
-func (r *reference) getDescription() Description {
-	return Description{TransactionID: r.fields["OrgnlTxId"], UETR: r.fields["OrgnlUETR"], EndToEndID: r.fields["OrgnlEndToEndId"], Amount: r.fields["IntrBkSttlmAmt"]}
-}
-
-// FindMismatch returns the name of an element that contradicts transfer, or an empty string.
-func (d *Description) FindMismatch(transfer *payment.Transfer, currency payment.Currency) string {
-	contradicts := func(stated, saved string) bool {
-		isStated := stated != "" && !strings.EqualFold(stated, placeholderID)
-		// XML cannot hold every text, and its readers change white space.
-		return isStated && saved != "" && IsXMLText(saved) && !slices.Equal(strings.Fields(stated), strings.Fields(saved))
+// inheritGroup completes a transaction with the elements of its group, and refuses one that names another message.
+func (r *reference) inheritGroup(group *reference, layout *messageLayout) error {
+	r.MessageID = cmp.Or(r.MessageID, group.MessageID)
+	if r.MessageID != group.MessageID {
+		return paymentfile.NewError(r.line, "OrgnlMsgId", "is %.40q, but that of %s is %.40q", r.MessageID, layout.groupElement, group.MessageID)
 	}
-	amount, amountError := currency.ParseAmount(strings.TrimPrefix(d.Amount, "+"))
+	r.MessageName = cmp.Or(r.MessageName, group.MessageName)
+	if groupType := findMessageType(group.MessageName); groupType != "" && findMessageType(r.MessageName) != groupType {
+		return paymentfile.NewError(r.line, "OrgnlMsgNmId", "is %.40q, but that of %s is %.40q", r.MessageName, layout.groupElement, group.MessageName)
+	}
+	r.reasonCode = cmp.Or(r.reasonCode, group.reasonCode)
+	r.hasReason = r.hasReason || group.hasReason
+	r.group = group.group
+	return nil
+}
+
+// addOtherReferenceElement is addOtherElement for a pacs.002 or pacs.028.
+func (r *pacsReader) addOtherReferenceElement(relativePath []string, text []byte, line int) {
 	switch {
-	case contradicts(d.TransactionID, transfer.ID) && contradicts(d.TransactionID, cmp.Or(transfer.TransactionID, transfer.ID)):
-		return "OrgnlTxId"
-	case contradicts(strings.ToLower(d.UETR), transfer.UETR):
-		return "OrgnlUETR"
-	case contradicts(d.EndToEndID, transfer.EndToEndID):
-		return "OrgnlEndToEndId"
-	case d.Amount != "" && (amountError != nil || amount != transfer.Amount):
-		return "OrgnlTxRef/IntrBkSttlmAmt"
+	case len(relativePath) == 2 && relativePath[1] == "NbOfTxsPerSts":
+		status := r.fields[detailedStatusField].text
+		// A list that is longer than acceptingStatuses already contradicts an acceptance.
+		isNew := !slices.Contains(r.references.detailedStatuses, status) && len(r.references.detailedStatuses) <= len(acceptingStatuses)
+		if isNew && r.fields[detailedCountField].text != "0" {
+			r.references.detailedStatuses = append(r.references.detailedStatuses, status)
+		}
+		r.fields[detailedCountField] = xmlField{}
+		r.fields[detailedStatusField] = xmlField{}
+	case len(relativePath) > 2 && relativePath[1] == "OrgnlTxRef" && len(text) > 0:
+		path := relativePath[2:]
+		// Later versions have the elements of a customer inside Pty.
+		if len(path) > 1 && path[1] == "Pty" {
+			path = slices.Concat(path[:1], path[2:min(len(path), maxDetailDepth+1)])
+		}
+		r.details.addElement(path, text, line)
 	}
-	return ""
+}
+
+// completeReference adds the open element with name, which is a transaction or a group.
+func (r *pacsReader) completeReference(name string) error {
+	description, err := r.readDescription()
+	if err != nil {
+		return err
+	}
+	completed := reference{
+		line: r.transactionLine, Description: description, uetr: r.fields[uetrField].text, transactionID: r.fields[transactionIDField].text,
+		status:     r.fields[statusField].text,
+		reasonCode: r.chooseField("", returnReasonField, groupReasonField).text,
+		hasReason:  r.chooseField("", returnReasonField, otherReasonField, groupReasonField, groupOtherReasonField).text != "",
+		group: &groupFields{
+			status: r.fields[groupStatusField].text, count: r.fields[groupCountField], sum: r.fields[groupSumField], detailedStatuses: r.references.detailedStatuses,
+		},
+	}
+	r.references.detailedStatuses = nil
+	list := &r.references.transactions
+	if name == r.layout.groupElement {
+		list = &r.references.groups
+	}
+	if len(*list) == r.references.maxCount {
+		return paymentfile.NewError(r.transactionLine, name, "occurs more than %d times", r.references.maxCount)
+	}
+	*list = append(*list, completed)
+	return nil
 }

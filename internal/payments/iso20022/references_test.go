@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/payments/paymentfile"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -31,7 +31,7 @@ func TestDecisionsOfEachScheme(t *testing.T) {
 		formatStatus("5-1", "<TxSts>ACTC</TxSts>"+twoReasons) + formatStatus("6-0", "<TxSts>RJCT</TxSts>"):  "{5 1} 0 {6 0} 1 ",
 	} {
 		require.Equal(t, FindMessageKind([]byte(formatReport(content))), KindDecisions)
-		decisions, err := ReadDecisions(strings.NewReader(formatReport(content)), protocol.Hash{}, nil)
+		decisions, err := ReadDecisions(strings.NewReader(formatReport(content)), euroOptions)
 		require.NoError(t, err)
 		var actual string
 		for _, decision := range decisions {
@@ -58,7 +58,7 @@ func TestAmbiguousDecisionsAreRefused(t *testing.T) {
 		formatGroup("5-1", "") + formatGroup("5-2", "") + formatStatus("5-2", accept):          "OrgnlGrpInfAndSts is repeated",
 		formatStatus("5-1", "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>x</Cd></Rsn></StsRsnInf>"): "StsRsnInf/Rsn/Cd is invalid",
 	} {
-		_, err := ReadDecisions(strings.NewReader(formatReport(content)), protocol.Hash{}, nil)
+		_, err := ReadDecisions(strings.NewReader(formatReport(content)), euroOptions)
 		requireErrorPrefix(t, err, "line 1: "+expected)
 	}
 }
@@ -70,10 +70,10 @@ func TestTestOrCopyOfADecisionIsRefused(t *testing.T) {
 	} {
 		report := strings.Replace(formatReport(formatStatus("5-1", "<TxSts>ACCP</TxSts>")), "<AppHdr>", "<AppHdr>"+header, 1)
 		if ignoredName != "" {
-			_, err := ReadDecisions(strings.NewReader(report), protocol.Hash{}, nil)
+			_, err := ReadDecisions(strings.NewReader(report), euroOptions)
 			require.ErrorContains(t, err, "--ignore-element "+ignoredName)
 		}
-		decisions, err := ReadDecisions(strings.NewReader(report), protocol.Hash{}, []string{ignoredName})
+		decisions, err := ReadDecisions(strings.NewReader(report), paymentfile.Options{IgnoredElements: []string{ignoredName}})
 		require.NoError(t, err)
 		require.Equal(t, len(decisions), 1)
 	}
@@ -89,7 +89,7 @@ func TestInvalidStatusRequestsAreRefused(t *testing.T) {
 		"<TxInf><OrgnlTxId>" + strings.Repeat("t", 37) + "</OrgnlTxId></TxInf>":  "OrgnlTxId",
 		strings.Repeat(valid, MaxStatusRequests+1):                               "TxInf occurs more than 100 times",
 	} {
-		_, err := ReadStatusRequests(strings.NewReader("<FIToFIPmtStsReq>"+content+"</FIToFIPmtStsReq>"), protocol.Hash{})
+		_, err := ReadStatusRequests(strings.NewReader("<FIToFIPmtStsReq>"+content+"</FIToFIPmtStsReq>"), euroOptions)
 		requireErrorPrefix(t, err, "line 1: "+expected)
 	}
 }
@@ -97,7 +97,7 @@ func TestInvalidStatusRequestsAreRefused(t *testing.T) {
 func FuzzReadDecisions(f *testing.F) {
 	f.Add(formatReport(formatGroup("5-1", "<GrpSts>RJCT</GrpSts>"+twoReasons) + formatStatus("5-1", "")))
 	f.Fuzz(func(t *testing.T, text string) {
-		decisions, err := ReadDecisions(strings.NewReader(text), protocol.Hash{}, nil)
+		decisions, err := ReadDecisions(strings.NewReader(text), euroOptions)
 		require.Equal(t, len(decisions) > 0, err == nil)
 	})
 }

@@ -21,7 +21,8 @@ const (
 // xmlVisitor receives the elements of a document. path lists the open elements by local name, so
 // namespace prefixes do not matter.
 type xmlVisitor interface {
-	startElement(path []string, attributes []xml.Attr, line int) error
+	// startElement gets the start tag of each element of path.
+	startElement(path []string, tags []startTag, line int) error
 	// endElement gets the text of an element that has no children, valid during the call.
 	endElement(path []string, text []byte, line int) error
 	// checkText gets each piece of text, also that between the children of an element.
@@ -39,6 +40,7 @@ func walkXML(documents *documentReader, visitor xmlVisitor) error {
 		return converted, nil
 	}
 	var path []string
+	var tags []startTag
 	var text []byte
 	for {
 		line, _ := decoder.InputPos()
@@ -52,8 +54,13 @@ func walkXML(documents *documentReader, visitor xmlVisitor) error {
 			if len(path) == maxXMLDepth {
 				return paymentfile.NewError(line, token.Name.Local, "is nested more than %d elements deep", maxXMLDepth)
 			}
+			tag, tagError := newStartTag(token, line)
+			if tagError != nil {
+				return tagError
+			}
+			tags = append(tags[:len(path)], tag)
 			path, text, documents.tags.markup = append(path, token.Name.Local), text[:0], documents.tags.markup[:0]
-			err = visitor.startElement(path, token.Attr, line)
+			err = visitor.startElement(path, tags, line)
 		case xml.EndElement:
 			if len(path) == 0 || path[len(path)-1] != token.Name.Local {
 				return paymentfile.NewError(line, token.Name.Local, "has an end tag that matches no start tag")

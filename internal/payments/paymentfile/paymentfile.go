@@ -49,8 +49,8 @@ type Payment struct {
 	Return *payment.Return
 	// Line is the line at which the payment begins.
 	Line int
-	// RepeatOnlyError is an *Error if ID fails payment.ValidateNewPaymentID, or if the payee would not get an element that describes
-	// a customer. The payment may then be sent only as a repeat of one that is saved under exactly that ID.
+	// RepeatOnlyError is an *Error if ID fails payment.ValidateNewPaymentID, if the payee would not get an element that is meant for it,
+	// or if an instant payment has no deadline. The payment may then be sent only as a repeat of one that is saved under exactly that ID.
 	RepeatOnlyError error
 	// ExportedPosition is set for a row of an export, which may have any purpose. A return then lacks its original.
 	ExportedPosition api.Position

@@ -60,7 +60,7 @@ func Validate(ctx context.Context, input io.ReadSeeker, options paymentfile.Opti
 			file.OmittedDetailsCount++
 		}
 		file.PaymentCount++
-		file.hasMisreadID = file.hasMisreadID || hasMisreadID(&next)
+		file.hasMisreadID = file.hasMisreadID || next.HasMisreadID()
 		file.hasRepeatOnlyError = file.hasRepeatOnlyError || next.RepeatOnlyError != nil
 		sum.Add(&sum, amount.SetInt64(next.Amount))
 		return context.Cause(ctx)

@@ -1,0 +1,33 @@
+# W3004: a pacs.028 gave a final status from a partial match
+
+Found by independent tests of the client's record, instant payments and reports. It includes W2069.
+
+A request got `ACSC` for a payment that was never made, and `RJCT` for a settled one, if another payment had its `TxId`. It got AG09 for a settled return,
+for a received payment, for an ID that v0.3.0 had misread, and for a payment whose payee had rejected it with that code. A gateway that was cut off answered `PDNG` for a payment that its successor had settled.
+
+## Cause
+
+The reader kept four elements and skipped the rest, and an empty saved field matched anything. AG09 followed one search, of the sent payments by their own identifiers.
+
+## Fix
+
+- `Description.FindMismatch` compares everything that the ledger can hold, for status requests and decisions alike. An unknown or sealed value is a mismatch.
+- AG09 follows a search of the reserved payments and then of the incoming index, in the order in which payments move. A search that fails gives `PDNG`.
+- A request about a pacs.004 never gets AG09. Nor does an ID that is not ASCII, in a cluster that began before version 4.
+- `PDNG` by transaction ID follows the same check of the paying session as a lookup, and waits while a queued row may only repeat a saved payment.
+
+## Options that were rejected
+
+- `payment.Selector.Matches` as the comparison. It accepts the business day in place of the date, so yesterday's payment that executed today would answer for today's. It also cannot name the element.
+- AG09 for a return whose identifiers match no received payment. The original may have left the index while its return is still in the window, and no record fences a return by its original.
+- A mismatch for a name or BIC that the payer never gave. Schemes oblige a payee to add its BIC to a pacs.002, so that would refuse ordinary decisions.
+- [The earlier design](../status-requests.md) rejected the incoming index because another bank's equal `TxId` would deny the final answer for ever. The stated amount, accounts and payer now narrow the search.
+
+A first version answered `unsearched` before protocol version 5, where the read of reservations is refused. The test of misread IDs showed that.
+
+## Cost
+
+A message with an absent payment orders three more reads in all, in place of one for each such payment, and waits for the incoming index. While that is being built, there is no AG09.
+The ledger stores no `MsgId`, so two pacs.008 messages with one `TxId` differ only by what else a request states.
+
+Tests: `internal/gateway/stated_facts_test.go`.
