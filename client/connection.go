@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/network/link"
@@ -23,6 +24,8 @@ const (
 // connection is one TLS connection that the replica has accepted.
 type connection struct {
 	link *link.Connection
+	// otherMessageSize counts the bytes of the received messages that are no response to a query.
+	otherMessageSize atomic.Int64
 
 	// mutex keeps an announcement next to its frame, and guards queries.
 	mutex   sync.Mutex

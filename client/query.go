@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"mirova.example/viewsync/internal/protocol/clientapi"
+	history "mirova.example/viewsync/internal/query"
 )
 
 // QueryError is the error message with which a replica answered a query.
@@ -45,6 +46,8 @@ func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]by
 		return nil, err
 	}
 	q := &query{done: make(chan struct{})}
+	initialSize := current.getResponseSize()
+	history.ReportReceivedSize(ctx, func() uint64 { return uint64(max(current.getResponseSize()-initialSize, 0)) })
 	id := current.addQuery(q)
 	current.send(&clientapi.Query{ID: id, Payload: payload})
 	select {
@@ -58,6 +61,11 @@ func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]by
 		return nil, fmt.Errorf("query replica %d: %w", replicaID, q.err)
 	}
 	return q.data, nil
+}
+
+// getResponseSize returns about the bytes of the responses that have arrived, including a frame that is still incomplete.
+func (c *connection) getResponseSize() int64 {
+	return int64(c.link.ReceivedSize()) - c.otherMessageSize.Load()
 }
 
 func (c *connection) addQuery(q *query) (id uint64) {

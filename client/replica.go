@@ -158,6 +158,9 @@ func (r *replica) serve(ctx context.Context, c *connection) error {
 		if err != nil {
 			return err
 		}
+		if _, isResponse := message.(*clientapi.Response); !isResponse {
+			c.otherMessageSize.Add(int64(len(frame)))
+		}
 		switch message := message.(type) {
 		case *clientapi.Replies:
 			if s := r.client.getSession(message.Stream); s != nil {

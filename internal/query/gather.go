@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// After hedgeDelay without an answer, another replica is asked too, and the slow one is asked
+	// After hedgeDelay without progress, another replica is asked too, and the slow one is asked
 	// last for demotionPeriod.
 	hedgeDelay     = 400 * time.Millisecond
 	demotionPeriod = 30 * time.Second
+	// A replica whose progress has deferred a hedge in vain is asked last for distrustPeriod, and defers none meanwhile.
+	distrustPeriod = 10 * time.Minute
 	attemptTimeout = 15 * time.Second
 	// retryInterval is the first delay before a replica that failed is asked again. The delay doubles
 	// up to retryInterval times the cluster size, except for the preferred replica.
@@ -29,9 +31,10 @@ type replicaRanking struct {
 	mutex     sync.Mutex
 	preferred protocol.MemberID
 	// isExclusive means that no other replica is asked.
-	isExclusive  bool
-	rotation     int
-	demotedUntil map[protocol.MemberID]time.Time
+	isExclusive     bool
+	rotation        int
+	demotedUntil    map[protocol.MemberID]time.Time
+	distrustedUntil map[protocol.MemberID]time.Time
 }
 
 func (r *replicaRanking) listReplicas(committee *protocol.Committee) []protocol.MemberID {
@@ -47,7 +50,9 @@ func (r *replicaRanking) listReplicas(committee *protocol.Committee) []protocol.
 		replicas = slices.Insert(replicas, 0, r.preferred)
 	}
 	now := time.Now()
-	getDemotion := func(replica protocol.MemberID) time.Duration { return max(0, r.demotedUntil[replica].Sub(now)) }
+	getDemotion := func(replica protocol.MemberID) time.Duration {
+		return max(0, r.demotedUntil[replica].Sub(now), r.distrustedUntil[replica].Sub(now))
+	}
 	slices.SortStableFunc(replicas, func(a, b protocol.MemberID) int { return cmp.Compare(getDemotion(a), getDemotion(b)) })
 	return replicas
 }
@@ -58,15 +63,57 @@ func (r *replicaRanking) demoteReplica(replica protocol.MemberID) {
 	r.demotedUntil[replica] = time.Now().Add(demotionPeriod)
 }
 
+// distrustReplica exempts the member's own replica, whose answers usually cross no thin link.
+func (r *replicaRanking) distrustReplica(replica protocol.MemberID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if replica != r.preferred {
+		r.distrustedUntil[replica] = time.Now().Add(distrustPeriod)
+	}
+}
+
+func (r *replicaRanking) isDistrusted(replica protocol.MemberID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Until(r.distrustedUntil[replica]) > 0
+}
+
 var errDisagreement = errors.New("too few replicas give the same answer")
 
 // candidate is the state of one replica in gatherAnswers.
 type candidate struct {
 	replica               protocol.MemberID
 	isRunning, isAnswered bool
-	isSlow                bool
 	startTime, retryTime  time.Time
 	retryDelay            time.Duration
+
+	// The remaining fields describe the latest attempt. From isSlow on, it no longer keeps another replica from being asked.
+	progress *attemptProgress
+	isSlow   bool
+	// hasDeferredHedge means that only progress has kept the attempt from being slow after hedgeDelay.
+	hasDeferredHedge bool
+}
+
+// updateSlowness sets isSlow of a running attempt. copyCount is the number of slow attempts that may still receive their answers.
+func (c *candidate) updateSlowness(ranking *replicaRanking, now time.Time, copyCount int) {
+	isStalled, age := c.progress.isStalled(now), now.Sub(c.startTime)
+	if c.isSlow || age < hedgeDelay {
+		return
+	}
+	c.isSlow = isStalled || age >= progressHedgeDelay<<copyCount || ranking.isDistrusted(c.replica)
+	c.hasDeferredHedge = c.hasDeferredHedge || !c.isSlow
+	if isStalled {
+		ranking.demoteReplica(c.replica)
+	}
+}
+
+// distrustOvertakenReplicas takes the candidate whose answer has completed a query.
+func distrustOvertakenReplicas(ranking *replicaRanking, candidates []*candidate, last *candidate) {
+	for _, current := range candidates {
+		if current.isRunning && current.hasDeferredHedge && current.startTime.Before(last.startTime) {
+			ranking.distrustReplica(current.replica)
+		}
+	}
 }
 
 // gatherAnswers runs attempt on as few replicas as it can, concurrently, and passes each replica's
@@ -105,8 +152,9 @@ func gatherRepeatedAnswers[T any](
 			return errDisagreement
 		}
 		for _, selected := range selectCandidates(ranking, candidates, missingCount, asksAgain) {
+			progressContext := context.WithValue(ctx, progressKey{}, selected.progress)
 			go func() {
-				attemptContext, cancelAttempt := context.WithTimeout(ctx, attemptTimeout)
+				attemptContext, cancelAttempt := context.WithTimeout(progressContext, attemptTimeout)
 				defer cancelAttempt()
 				answer, err := attempt(attemptContext, selected.replica)
 				completions <- completion{selected, answer, err}
@@ -128,7 +176,13 @@ func gatherRepeatedAnswers[T any](
 					unansweredCount--
 				}
 				missingCount, asksAgain = accept(current.replica, completed.answer)
+				if missingCount == 0 {
+					distrustOvertakenReplicas(ranking, candidates, current)
+				}
 			} else if ctx.Err() == nil {
+				if current.hasDeferredHedge {
+					ranking.distrustReplica(current.replica)
+				}
 				lastFailure = fmt.Errorf("replica %d: %w", current.replica, completed.err)
 			}
 			current.retryDelay = min(max(retryInterval, 2*current.retryDelay), retryInterval*time.Duration(len(candidates)))
@@ -145,14 +199,20 @@ func gatherRepeatedAnswers[T any](
 // are not slow. Those that have waited longest go first, so retries cannot starve an untried replica.
 func selectCandidates(ranking *replicaRanking, candidates []*candidate, missingCount int, includesAnswered bool) []*candidate {
 	now := time.Now()
+	copyCount := 0
+	for _, current := range candidates {
+		if current.isRunning && current.isSlow && current.hasDeferredHedge && !current.progress.hasAnswer.Load() {
+			copyCount++
+		}
+	}
 	var eligible []*candidate
 	for _, current := range candidates {
+		if current.isRunning {
+			current.updateSlowness(ranking, now, min(copyCount, maxDoublingCount))
+		}
 		switch {
-		case current.isRunning && now.Sub(current.startTime) < hedgeDelay:
-			missingCount--
 		case current.isRunning && !current.isSlow:
-			current.isSlow = true
-			ranking.demoteReplica(current.replica)
+			missingCount--
 		case !current.isRunning && (includesAnswered || !current.isAnswered) && !now.Before(current.retryTime):
 			eligible = append(eligible, current)
 		}
@@ -161,6 +221,9 @@ func selectCandidates(ranking *replicaRanking, candidates []*candidate, missingC
 	eligible = eligible[:max(0, min(missingCount, len(eligible)))]
 	for _, current := range eligible {
 		current.isRunning, current.startTime = true, now
+		current.progress = &attemptProgress{progressTime: now}
+		current.isSlow = false
+		current.hasDeferredHedge = false
 	}
 	return eligible
 }

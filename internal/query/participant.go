@@ -136,6 +136,9 @@ func (l *linkCache) waitToFollow(ctx context.Context) error {
 // the pages that it passes, so that a reader in ascending order reads each page at most twice.
 func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Sequence) ([]Entry, protocol.Sequence, error) {
 	poll := idlePoll{startTime: time.Now()}
+	// skipped holds the senders of the latest skipped pages, which nobody has verified. They are not asked again until
+	// f+1 replicas have sent one, so the faulty ones cannot keep the read from reaching a correct one.
+	var skipped []protocol.MemberID
 	for {
 		pageEnd := last
 		if first < last {
@@ -147,11 +150,15 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 				return nil, 0, err
 			}
 		}
-		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
+		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, skipped, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
 		switch {
 		case err != nil:
 			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
 		case page.Last < first:
+			skipped = append(slices.Clip(skipped), page.sender)
+			if len(skipped) >= r.getAgreementCount(r.GetEpochs().Latest()) {
+				skipped = nil
+			}
 		case page.Next >= first:
 			r.links.addPageEnd(page.Next)
 		default:
@@ -175,17 +182,26 @@ func (p *idlePoll) skipPage(page *LinkedHistory, first protocol.Sequence) bool {
 	return page.Last < first || len(page.Entries) == 0 && (isBehind || time.Since(p.startTime) < idleConfirmationInterval)
 }
 
-// fetchLinkedHistory returns a page whose digest f+1 replicas confirm. In place of a page for which skipPage holds, it
-// returns an empty one that ends before first.
-func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Sequence, skipPage func(*LinkedHistory) bool) (*LinkedHistory, error) {
+// receivedHistory is a page and the replica that has sent it.
+type receivedHistory struct {
+	LinkedHistory
+	sender protocol.MemberID
+}
+
+// fetchLinkedHistory returns a page whose digest f+1 replicas confirm, from a replica that is not in excluded. In place of
+// a page for which skipPage holds, it returns an empty one that ends before first.
+func (r *Reader) fetchLinkedHistory(
+	ctx context.Context, first, last protocol.Sequence, excluded []protocol.MemberID, skipPage func(*LinkedHistory) bool,
+) (*receivedHistory, error) {
 	request := Request{Kind: KindLinkedHistory, First: first, Last: last}
-	return fetchAnswer(ctx, r, request, func(ctx context.Context, _ protocol.MemberID, answer []byte) (*LinkedHistory, error) {
-		page := &LinkedHistory{}
+	return fetchAnswerExcept(ctx, r, request, excluded, func(ctx context.Context, replica protocol.MemberID, answer []byte) (*receivedHistory, error) {
+		received := &receivedHistory{sender: replica}
+		page := &received.LinkedHistory
 		switch err := protocol.Decode(answer, page); {
 		case err != nil:
 			return nil, err
 		case skipPage(page):
-			return &LinkedHistory{}, nil
+			return &receivedHistory{sender: replica}, nil
 		case page.Last < first || last != HeadSequence && page.Last != last:
 			return nil, fmt.Errorf("the page of blocks %d to %d ends at block %d", first, last, page.Last)
 		}
@@ -193,7 +209,7 @@ func (r *Reader) fetchLinkedHistory(ctx context.Context, first, last protocol.Se
 		if err == nil && sha256.Sum256(answer) != digest {
 			err = fmt.Errorf("the page of blocks %d to %d does not have the agreed digest", first, page.Last)
 		}
-		return page, err
+		return received, err
 	})
 }
 

@@ -35,6 +35,7 @@ type Reader struct {
 // It learns of the epochs after genesis from the replicas' proofs. A participant passes its own number as preferred.
 func NewReader(genesis *protocol.Committee, transport Transport, preferred protocol.MemberID) *Reader {
 	reader := &Reader{transport: transport, ranking: &replicaRanking{preferred: preferred, demotedUntil: make(map[protocol.MemberID]time.Time)}}
+	reader.ranking.distrustedUntil = make(map[protocol.MemberID]time.Time)
 	reader.pages.sizes = make(map[protocol.MemberID]int)
 	reader.epochs.Store(protocol.NewEpochs(genesis))
 	if genesis.IsParticipant(preferred) {
@@ -116,13 +117,26 @@ func (r *Reader) getAgreementCount(committee *protocol.Committee) int {
 }
 
 // fetchAnswer returns the first answer to query that decode accepts.
-func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode func(context.Context, protocol.MemberID, []byte) (T, error)) (result T, err error) {
+func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode func(context.Context, protocol.MemberID, []byte) (T, error)) (T, error) {
+	return fetchAnswerExcept(ctx, r, query, nil, decode)
+}
+
+var errExcluded = errors.New("the replica has already denied that there is a new block")
+
+// fetchAnswerExcept is fetchAnswer that asks none of excluded.
+func fetchAnswerExcept[T any](
+	ctx context.Context, r *Reader, query Request, excluded []protocol.MemberID, decode func(context.Context, protocol.MemberID, []byte) (T, error),
+) (result T, err error) {
 	err = r.retryAcrossEpochs(func(committee *protocol.Committee) error {
 		return gatherAnswers(ctx, r.ranking, committee, 1, func(ctx context.Context, replica protocol.MemberID) (decoded T, err error) {
+			if slices.Contains(excluded, replica) {
+				return decoded, errExcluded
+			}
 			answer, err := r.sendQuery(ctx, committee, replica, query)
 			if err != nil {
 				return decoded, err
 			}
+			reportAnswer(ctx)
 			return decode(ctx, replica, answer)
 		}, func(decoded T) int {
 			result = decoded
