@@ -13,7 +13,7 @@ import (
 // that was sent; for a funding or defunding, set its Purpose.
 //
 // After any error, the transfer may have settled or still settle. The error wraps ErrOutcomeUnknown unless transfer
-// is invalid.
+// is invalid. If the gateway has refused the cancellation, the Outcome has the reason and payment.StatusUnknown.
 func (c *Client) Cancel(ctx context.Context, transfer payment.Transfer) (Outcome, error) {
 	if err := transfer.Validate(); err != nil {
 		return Outcome{}, err
@@ -33,6 +33,9 @@ func (c *Client) sendCancellation(ctx context.Context, submitted api.Payment) (O
 	var outcome api.Outcome
 	if err := c.sendRequest(ctx, api.NewCancellationRequest(&submitted, &outcome)); err != nil {
 		return Outcome{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	if !outcome.IsFinal() {
+		return convertOutcome(outcome), fmt.Errorf("%w: the cancellation was refused with the reason %s", ErrOutcomeUnknown, outcome.Reason)
 	}
 	return convertOutcome(outcome), nil
 }

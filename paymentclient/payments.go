@@ -31,7 +31,7 @@ var (
 type Outcome struct {
 	ID string
 	// Status is payment.StatusSettled, payment.StatusRejected or payment.StatusUnknown. The last means
-	// that the date is before the duplicate window, so only the member's history has the outcome.
+	// that this call paid nothing, but an earlier one may have: the ID is in use, or the date is before the duplicate window.
 	Status string
 	Reason payment.Reason
 	// Repeated means that an earlier submission made the payment. It is always set by a lookup.

@@ -40,12 +40,16 @@ func TestCancelGivesUpOnlyThePaymentsWithoutAnOutcome(t *testing.T) {
 		outcomes := parseRows(t, requireSuccess(t, c.getArguments(0, "submit "+path)...), outcomeHeader)
 		require.Equal(t, listColumn(outcomes, 1)+listColumn(outcomes, 2), "settled rejected rejected cancelled cancelled")
 		changed := writeTemporaryFile(t, strings.Replace(formatPaymentFile("paid"), "1.00", "2.00", 1))
-		requireCancelFailure(changed, "a payment with other content")
+		requireCancelFailure(changed, "were not cancelled and may have settled")
 	})
 	t.Run("return and funding", func(t *testing.T) {
 		for _, line := range []string{"return --id return --original-id incoming 0.10", "liquidity fund --id funding " + account + " 1.00"} {
 			requireContains(t, requireSuccess(t, c.getArguments(0, line+" --cancel")...), `"cancelled"`)
 			requireFailure(t, "rejected: cancelled", c.getArguments(0, line)...)
+		}
+		// These use up no ID, so a waiting run may still settle them (W3006).
+		for _, line := range []string{"return --id early --original-id absent 0.10", "liquidity fund --id early --date 2100-01-01 " + account + " 1.00"} {
+			requireFailure(t, "were not cancelled", c.getArguments(0, line+" --cancel")...)
 		}
 	})
 	t.Run("paymentclient", func(t *testing.T) {

@@ -66,6 +66,11 @@ func TestIDsThatAReleaseSavedRepeatInBothSpellings(t *testing.T) {
 	require.NoError(t, err)
 
 	c.upgradeGateway()
+	// A new, equal order has the same bytes as the resend (W1002).
+	marked, err := member.Pay(ctx, newEuroTransfer("NULL"))
+	require.NoError(t, err)
+	require.Equal(t, marked.Status+" "+marked.Reason.String(), "unknown duplicate_id")
+	delete(positions, "NULL")
 	for paymentID, position := range positions {
 		repeat, err := member.Pay(ctx, newEuroTransfer(paymentID))
 		require.NoError(t, err)

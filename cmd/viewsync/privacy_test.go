@@ -79,6 +79,10 @@ func TestThirdMemberFindsNoPrivateText(t *testing.T) {
 	c.requireNodeVerifiesReceipt(1, "r", privateTexts[0])
 	exported := c.runCommand(thirdMember, "export payments")
 	paid := parseRows(t, exported, paymentHeader)[0]
+	// The row lacks the details, so its resend would be a duplicate (W3006).
+	header, rows, _ := strings.Cut(exported, "\n")
+	sealedRow, _, _ := strings.Cut(rows, "\n")
+	requireContains(t, c.runCommand(0, "submit "+writeTemporaryFile(t, header+"\n"+sealedRow+"\n")), paymentID+",settled,")
 	receiptArguments := fmt.Sprintf("--position %s-%s", paid[0], paid[1])
 	c.requireNodeVerifiesReceipt(1, receiptArguments, privateTexts...)
 	c.requireNodeVerifiesReceipt(thirdMember, receiptArguments, "sealed")
@@ -126,7 +130,7 @@ func TestPartiesReadDetailsAfterRotationsAndARestore(t *testing.T) {
 	requireContains(t, runViewsync(t, c.getArguments(0, submission)...).stdout, "p,settled,", ",true\n")
 	requireContains(t, runViewsync(t, c.getArguments(0, "submit "+writeTemporaryFile(t, c.runCommand(0, "export payments")))...).stdout, "p,settled,")
 	otherName := "submit " + writeTemporaryFile(t, strings.Replace(formatPrivateMessage("p"), "ACME", "Other", 1))
-	requireContains(t, runViewsync(t, c.getArguments(0, otherName)...).stdout, "p,rejected,duplicate_id")
+	requireContains(t, runViewsync(t, c.getArguments(0, otherName)...).stdout, "p,unknown,duplicate_id")
 }
 
 func TestKeysFromAVoteReadEarlierDetailsOnlyAfterAHandover(t *testing.T) {

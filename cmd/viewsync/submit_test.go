@@ -205,8 +205,9 @@ func TestSubmitOfSpreadsheetAndInvalidFiles(t *testing.T) {
 	}
 
 	reportPath := filepath.Join(t.TempDir(), "report.xml")
-	output := requireSuccess(t, "submit", "--dir", directory, "--status-report", reportPath, writeTemporaryFile(t, valid+"1;zero"+accounts+"\r\n"))
-	requireContains(t, output, "\n'=1+1,settled,,", "\nzero,rejected,invalid_amount,", "\nzero,rejected,duplicate_id,,,,false\n")
+	result := runViewsync(t, "submit", "--dir", directory, "--status-report", reportPath, writeTemporaryFile(t, valid+"1;zero"+accounts+"\r\n"))
+	require.Equal(t, result.exitCode, 1)
+	requireContains(t, result.stdout, "\n'=1+1,settled,,", "\nzero,rejected,invalid_amount,", "\nzero,unknown,duplicate_id,,,,false\n")
 	report, err := os.ReadFile(reportPath)
 	require.NoError(t, err)
 	requireContains(t, string(report), "ACSC", "AM12", "AM05", "</Document>")

@@ -55,7 +55,7 @@ func (o *transferOptions) submitTransfer(command *cobra.Command) error {
 		return err
 	}
 	err := fmt.Errorf("the status of the %s is %s: %s", o.transfer.Purpose, outcome.Status, outcome.Reason)
-	if o.transfer.IsLiquidity() && outcome.Status == payment.StatusUnknown {
+	if o.transfer.IsLiquidity() && outcome.GetReason() == payment.ReasonExpiredDate {
 		return fmt.Errorf(`%w. It may repeat a transfer that the ledger no longer holds, also of another agent. Look for its ID in "export payments"; `+
 			"only if it is new, send it with --date set to the current business day. If that fails too, try another --id, or the next business day", err)
 	}

@@ -98,7 +98,7 @@ func TestCancellationPassesTheChecksOfItsPayment(t *testing.T) {
 		payer, dated, early := cluster.startPayer(), cluster.newDatedRow("dated", "1", 0), cluster.newDatedRow("early", "1", 1)
 		payer.requireSettled(newPayment("used", "1"))
 		payer.cancelPayment(newPayment("used", "2"), http.StatusConflict, "duplicate_id")
-		payer.cancelPayment(early, http.StatusConflict, "future_date")
+		require.Equal(t, payer.cancelPayment(early, http.StatusConflict, "future_date").Status, api.StatusUnknown)
 		payer.cancelPayment(dated, http.StatusOK, "cancelled")
 		payer.requireError(http.MethodPost, "/v1/payments/other/cancellation", dated, http.StatusBadRequest, api.CodeInvalidRequest, `expected "other"`)
 		cluster.advanceDays(windowDays)

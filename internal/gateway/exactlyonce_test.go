@@ -34,7 +34,7 @@ func TestRepeatedIDReturnsTheOriginalOutcome(t *testing.T) {
 		if repeated := gateway.submitPayment(newPayment("r", "99999999.00"), http.StatusOK); !reflect.DeepEqual(repeated, rejected) {
 			t.Errorf("the repeated rejection is %+v, expected %+v", repeated, rejected)
 		}
-		expected := api.Outcome{ID: "p", Result: api.Result{Status: "rejected", Reason: "duplicate_id"}}
+		expected := api.Outcome{ID: "p", Result: api.Result{Status: "unknown", Reason: "duplicate_id"}}
 		if actual := gateway.submitPayment(newPayment("p", "12.51"), http.StatusConflict); actual != expected {
 			t.Errorf("other content has outcome %+v, expected %+v", actual, expected)
 		}

@@ -95,8 +95,8 @@ func TestISO20022PaymentsExecuteOnceAtThePayerAndAStandby(t *testing.T) {
 	payer, standby, payee := cluster.startPayer(), cluster.startStandby(2), cluster.startGateway(1)
 	dated := formatTransaction("a", "<IntrBkSttlmDt>"+payment.GetDate(cluster.chain.GetTime()).String()+"</IntrBkSttlmDt>")
 	message := formatTransferMessage(dated, strings.Replace(formatTransaction("b", ""), "1.00", "99999999", 1), formatTransaction("a", ""))
-	standby.requireReport("", message, "a ACSC, b RJCT AM04 insufficient_funds, a RJCT AM05 duplicate_id")
-	payer.requireReport("", message, "a ACSC repeated, b RJCT AM04 insufficient_funds repeated, a RJCT AM05 duplicate_id")
+	standby.requireReport("", message, "a ACSC, b RJCT AM04 insufficient_funds, a PDNG AM05 duplicate_id")
+	payer.requireReport("", message, "a ACSC repeated, b RJCT AM04 insufficient_funds repeated, a PDNG AM05 duplicate_id")
 
 	received := payee.listDocuments("incoming")
 	require.Equal(t, len(received), 1)

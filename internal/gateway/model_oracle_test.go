@@ -177,12 +177,14 @@ func (o *modelOracle) checkOutcome(request *modelRequest, outcome *api.Outcome, 
 	for _, record := range o.selectRecords(func(record *modelRecord) bool {
 		return record.Sequence <= start.sequence && o.isExecutionOf(request, record)
 	}) {
-		if outcome.Status != payment.StatusUnknown || o.now.holdsID(record) {
+		isForgotten := outcome.Status == payment.StatusUnknown && (outcome.Reason != "duplicate_id" || mayHaveForgottenReturns)
+		if !isForgotten || o.now.holdsID(record) {
 			return fmt.Errorf("the request has executed at %v", record.Position)
 		}
 	}
-	if outcome.Status == payment.StatusUnknown && outcome.Reason != "expired_date" && !mayHaveForgottenReturns {
-		return fmt.Errorf("the status is %s, although no record is forgotten", outcome.Status)
+	mustBeUnknown := outcome.Reason == "expired_date" || outcome.Reason == "duplicate_id"
+	if (outcome.Status == payment.StatusUnknown) != mustBeUnknown && (mustBeUnknown || !mayHaveForgottenReturns) {
+		return fmt.Errorf("the status of %s is %s", outcome.Reason, outcome.Status)
 	}
 	if !o.wasReasonTrue(request, outcome.Reason, start) {
 		return fmt.Errorf("%s was true at no time from %+v to %+v", outcome.Reason, start, o.now)

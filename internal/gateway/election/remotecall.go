@@ -220,7 +220,13 @@ func (r *StandbyRequest) submitItems(ctx context.Context, received *probe) ([]di
 	if len(rows) == 1 && first.Kind == payment.KindTransfer && first.Purpose.IsLiquidity() {
 		return r.term.SubmitLiquidity(ctx, r.elector.config.UncleanLiquidity, rows[0], attempt)
 	}
-	return r.term.Submit(ctx, rows, attempt)
+	outcomes, err := r.term.Submit(ctx, rows, attempt)
+	for index := range outcomes {
+		if outcomes[index].State == dispatch.StateRepeated {
+			outcomes[index].RefuseMarkerRepeat(dispatch.DecodeTransfer(outcomes[index].Record).ID)
+		}
+	}
+	return outcomes, err
 }
 
 func (r *StandbyRequest) findExpiringDuplicates(ctx context.Context, items [][]byte) ([]dispatch.Outcome, error) {

@@ -143,7 +143,7 @@ func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows
 			reserved[index] = *result
 			return
 		}
-		outcome := newOutcome(members[index].paymentID, result)
+		outcome := newSubmissionOutcome(members[index].paymentID, result, &g.common.attempt)
 		g.server.metrics.countOutcome(&outcome)
 		g.sendOutcome(request, &outcome)
 	}

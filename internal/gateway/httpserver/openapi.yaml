@@ -39,7 +39,7 @@ paths:
         "409":
           description: |
             This call paid nothing and used up no ID. The reason is duplicate_id if the ID or the UETR
-            belongs to a payment with other content, or future_date. With expired_date the status is
+            belongs to a payment with other content, or future_date. With duplicate_id and expired_date the status is
             unknown, because an earlier call may have made the payment. A return may also get
             return_exceeds_original, unknown_original or ambiguous_original.
           headers:
@@ -910,8 +910,8 @@ components:
           schema: {$ref: "#/components/schemas/Outcome"}
     CancellationRefused:
       description: |
-        The payment itself is refused, as in submitPayment. No earlier request will execute it. With expired_date,
-        one may have.
+        The payment itself is refused, as in submitPayment, so it is not cancelled and the status is unknown. A caller that
+        is still waiting may resend it with success. With duplicate_id or expired_date, it may have settled.
       headers:
         Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
       content:

@@ -208,7 +208,7 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 	x.firstReports.RestoreStates(submitted.ids, results)
 	outcomes := make([]api.Outcome, len(results))
 	for index := range results {
-		outcomes[index] = newOutcome(submitted.ids[index], &results[index])
+		outcomes[index] = newSubmissionOutcome(submitted.ids[index], &results[index], &x.attempt)
 	}
 	s.metrics.countOutcomes(outcomes)
 	return outcomes, nil
@@ -283,6 +283,14 @@ func (s *Server) dispatchTransfers(ctx context.Context, x *exchange, submitted *
 	}
 	batch := &returns.Batch{Payments: submitted.payments, Returns: submitted.returns, Rows: submitted.rows, BodySize: int64(len(x.body))}
 	return s.Returns.Execute(ctx, term, batch, &x.attempt)
+}
+
+// newSubmissionOutcome returns what every entry reports for a submitted payment. It may modify result.
+func newSubmissionOutcome(paymentID string, result *dispatch.Outcome, attempt *dispatch.Attempt) api.Outcome {
+	result.RefuseMarkerRepeat(paymentID)
+	outcome := newOutcome(paymentID, result)
+	outcome.ApplyFinalityRule(attempt.IsCancellation)
+	return outcome
 }
 
 func newOutcome(paymentID string, result *dispatch.Outcome) api.Outcome {

@@ -69,14 +69,22 @@ func NewPaymentRequest(submitted *Payment, outcome *Outcome) *Request {
 func NewCancellationRequest(submitted *Payment, outcome *Outcome) *Request {
 	request := NewPaymentRequest(submitted, outcome)
 	request.Path = CancellationsPath
+	request.MatchResult = func() error {
+		err := matchOutcome(outcome, submitted.ID)
+		outcome.ApplyFinalityRule(true)
+		return err
+	}
 	return request
 }
 
+// matchOutcome checks a decoded outcome, and applies the rule of finality to it.
 func matchOutcome(outcome *Outcome, paymentID string) error {
 	if outcome.ID != paymentID {
 		return fmt.Errorf("the outcome has the ID %.40q, expected %q", outcome.ID, paymentID)
 	}
-	return outcome.checkStatus()
+	err := outcome.checkStatus()
+	outcome.ApplyFinalityRule(false)
+	return err
 }
 
 func (r *Result) checkStatus() error {

@@ -21,8 +21,8 @@ const MaxBatchPayments = 10_000
 // StatusPending is the status of a payment that the gateway has accepted and the cluster has not yet saved.
 const StatusPending = "pending"
 
-// StatusUnknown is the status of a payment whose date is before the duplicate window. This call paid
-// nothing, but an earlier one may have, so it must never be reported as rejected.
+// StatusUnknown is the status of a call that paid nothing, although another with the same ID may have paid or may
+// still. It must never be reported as rejected. See Outcome.ApplyFinalityRule.
 const StatusUnknown = payment.StatusUnknown
 
 // ErrBatchTooLarge is returned when a Batch is decoded.

@@ -21,15 +21,16 @@ const (
 	sequenceColumn
 	indexColumn
 	checksumColumn
+	envelopeColumn
 )
 
 // exportColumns differs from paymentColumns in that creditor_member is a part of the outcome.
 var exportColumns = slices.Concat(
 	paymentColumns[:creditorMemberColumn], []column{{name: "expected_creditor_member"}}, paymentColumns[creditorMemberColumn+1:],
-	[]column{{name: "member"}, {name: "sequence"}, {name: "index"}, {name: "checksum"}},
+	[]column{{name: "member"}, {name: "sequence"}, {name: "index"}, {name: "checksum"}, {name: "envelope", isOptional: true}},
 	[]column{
 		{name: "status", isOptional: true}, {name: "reason", isOptional: true}, {name: "time", isOptional: true},
-		{name: "debtor_member", isOptional: true}, {name: "creditor_member", isOptional: true}, {name: "envelope", isOptional: true},
+		{name: "debtor_member", isOptional: true}, {name: "creditor_member", isOptional: true},
 	},
 )
 
@@ -84,7 +85,7 @@ func readExport(reader *bufio.Reader, h header, options paymentfile.Options, vis
 		if r.values[checksumColumn] == "" {
 			return paymentfile.NewError(r.line, "checksum", "is empty, because the row did not use up its ID and could pay now; delete the row")
 		}
-		exported := paymentfile.Payment{Line: r.line}
+		exported := paymentfile.Payment{Line: r.line, IsSealed: r.values[envelopeColumn] != ""}
 		var err error
 		if exported.Transfer, err = r.parseTransfer(options, &dates); err != nil {
 			return err

@@ -29,6 +29,7 @@ const (
 	shortenedInformation = "shortened: the creditor has not received all of the remittance information"
 	unknownInformation   = "outcome unknown: dated before the duplicate window, or ID in use; it may have settled earlier"
 	absentInformation    = api.CodeNotFound + ": this member has sent no such payment"
+	duplicateInformation = "duplicate_id: not executed; the ID or UETR belongs to an earlier payment, which may have settled"
 )
 
 // Uncertainty is the AddtlInf of a status request that gets PDNG with NARR.
@@ -201,6 +202,9 @@ func (w *StatusReportWriter) WriteStatus(reported *paymentfile.Payment, outcome 
 		status.setUnknown(string(outcome.Uncertainty))
 	case outcome.Reason == payment.ReasonNotReserved:
 		status.setUnknown(outcome.Reason.String())
+	case outcome.IsUnknown && outcome.Reason == payment.ReasonDuplicateID:
+		status.Status = "PDNG"
+		status.Reasons = []statusReason{{Reason: &reasonCode{Code: reasonCodes[outcome.Reason]}, Information: duplicateInformation}}
 	case outcome.IsUnknown:
 		status.setUnknown(unknownInformation)
 	case outcome.PayeeReason == neverReceivedCode: // From the gateway, that code means that the payment was never sent.

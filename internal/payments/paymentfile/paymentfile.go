@@ -54,6 +54,8 @@ type Payment struct {
 	RepeatOnlyError error
 	// ExportedPosition is set for a row of an export, which may have any purpose. A return then lacks its original.
 	ExportedPosition api.Position
+	// IsSealed marks a row of an export whose author could not open the payment's private details.
+	IsSealed bool
 	// Original is zero for a payment from a CSV file.
 	Original OriginalIDs
 	// HasShortenedReference means that the reference lacks a part of the remittance information.

@@ -13,6 +13,7 @@ import (
 const (
 	statusSettled  = "settled"
 	statusRejected = "rejected"
+	statusUnknown  = "unknown"
 
 	reasonCancelled   = "cancelled"
 	reasonDuplicateID = "duplicate_id"
@@ -238,7 +239,8 @@ func (e *Exchange) String() string {
 
 // isRefusal reports whether the outcome is a 409, or its equivalent in a batch, that promises finality.
 func (a *attempt) isRefusal() bool {
-	return a.outcome.Status == statusRejected && !a.outcome.hasPosition()
+	isUnknownByRule := a.outcome.Reason == reasonDuplicateID || a.isCancellation && a.outcome.Reason != reasonExpiredDate
+	return !a.outcome.hasPosition() && (a.outcome.Status == statusRejected || a.outcome.Status == statusUnknown && isUnknownByRule)
 }
 
 // mayHaveExecuted reports whether the attempt can be the one that executed its payment.

@@ -14,14 +14,12 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// Summary counts the outcomes of a file. Each payment is in one count, apart from duplicateCount.
+// Summary counts the outcomes of a file. Each payment is in one count.
 type Summary struct {
 	settledCount, rejectedCount                 int
 	repeatedSettledCount, repeatedRejectedCount int
 	unknownCount                                int
 	cancelledCount                              int
-	// duplicateCount is the part of rejectedCount whose ID or UETR belongs to a payment with other content.
-	duplicateCount int
 }
 
 // AddOutcome counts outcome.
@@ -37,9 +35,6 @@ func (s *Summary) AddOutcome(outcome *api.Outcome) {
 		s.repeatedRejectedCount++
 	case isSettled:
 		s.settledCount++
-	case outcome.Reason == payment.ReasonDuplicateID.String():
-		s.rejectedCount++
-		s.duplicateCount++
 	default:
 		s.rejectedCount++
 	}
@@ -65,19 +60,20 @@ func (s *Summary) CheckComplete() error {
 	if s.unknownCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("outcome unknown for %d of the payments, which are dated before the duplicate window or have an ID in use: this run did not pay them, "+
-		"but an earlier one may have; check the payment history before paying them again", s.unknownCount)
+	return fmt.Errorf("outcome unknown for %d of the payments, which have an ID in use or are dated before the duplicate window: this run did not pay them, "+
+		"but an earlier one may have; look them up, or check the payment history, before paying them again", s.unknownCount)
 }
 
-// CheckUnpaid returns an error unless the outcomes show that no payment has settled.
+// CheckUnpaid returns an error unless the outcomes of cancellations show that no payment has settled or can settle.
 func (s *Summary) CheckUnpaid() error {
 	if count := s.settledCount + s.repeatedSettledCount; count > 0 {
 		return fmt.Errorf("%d of the payments had settled, which a cancellation does not undo", count)
 	}
-	if s.duplicateCount > 0 {
-		return fmt.Errorf("%d of the payments have the ID or UETR of a payment with other content, which may have settled; look them up", s.duplicateCount)
+	if s.unknownCount > 0 {
+		return fmt.Errorf("outcome unknown for %d of the payments, which were not cancelled and may have settled or may still; "+
+			"look them up, and cancel them again once their reasons have ended", s.unknownCount)
 	}
-	return s.CheckComplete()
+	return nil
 }
 
 // Report writes the outcomes of a file as CSV and, optionally, as a pacs.002 status report.

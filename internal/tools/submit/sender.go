@@ -18,12 +18,12 @@ import (
 const maxConcurrentLookups = 32
 
 // isSent reports whether row is a part of the body of its batch. An exported row is looked up instead if it is a
-// return, funding or defunding, or has an ID that a gateway refuses once the payment has expired.
+// return, funding or defunding, lacks its private details, or has an ID that a gateway refuses once the payment has expired.
 func isSent(row paymentfile.Payment) bool {
 	if row.ExportedPosition.Sequence == 0 {
 		return true
 	}
-	return row.Purpose == payment.PurposePayment && payment.ValidateNewPaymentID(row.ID) == nil
+	return row.Purpose == payment.PurposePayment && !row.IsSealed && payment.ValidateNewPaymentID(row.ID) == nil
 }
 
 // preparedBatch is a batch with the body of its request.
@@ -135,7 +135,7 @@ func (s *sender) collectOutcomes(ctx context.Context, batch sentBatch) (sent []a
 			lookups.Go(func() error { return s.lookUpOutcome(lookupContext, row, outcome) })
 		} else if *outcome, sent = sent[0], sent[1:]; s.mayBeVersion2Repeat(row, outcome) {
 			lookups.Go(func() (err error) {
-				repeats[index], err = s.lookUpVersion2Outcome(lookupContext, row, outcome)
+				repeats[index], err = s.lookUpVersion2Outcome(lookupContext, row)
 				return err
 			})
 		}

@@ -119,9 +119,9 @@ func TestRowThatVersion2SavedWithoutAColumnRepeats(t *testing.T) {
 		heading, fields, expected string
 	}{
 		{protocol.Version2, "expected_creditor_member", "1.00,1", "settled true"},
-		{protocol.Version2, "expected_creditor_member", "2.00,1", "rejected false"},
-		{protocol.Version2, "creditor_member", "1.00,1", "rejected false"},
-		{protocol.Version3, "expected_creditor_member", "1.00,1", "rejected false"},
+		{protocol.Version2, "expected_creditor_member", "2.00,1", "unknown false"},
+		{protocol.Version2, "creditor_member", "1.00,1", "unknown false"},
+		{protocol.Version3, "expected_creditor_member", "1.00,1", "unknown false"},
 	} {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
 			file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount,"+testCase.heading+"\np,a,b,"+testCase.fields), euroOptions)

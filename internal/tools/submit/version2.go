@@ -25,11 +25,10 @@ func (s *sender) mayBeVersion2Repeat(row *paymentfile.Payment, outcome *api.Outc
 }
 
 // lookUpVersion2Outcome returns the first outcome of row if that was saved without its creditor member, in no known
-// epoch after version 2. If the token allows no lookup, it sets the status of outcome to unknown.
-func (s *sender) lookUpVersion2Outcome(ctx context.Context, row *paymentfile.Payment, outcome *api.Outcome) (repeat *api.Outcome, _ error) {
+// epoch after version 2. It returns nil if the token allows no lookup.
+func (s *sender) lookUpVersion2Outcome(ctx context.Context, row *paymentfile.Payment) (repeat *api.Outcome, _ error) {
 	saved, err := s.findPayment(ctx, row.ID)
 	if api.HasCode(err, api.CodeInsufficientScope) {
-		outcome.Status = api.StatusUnknown
 		return nil, nil
 	}
 	if saved == nil || saved.Sequence == 0 || !precedesVersion3(s.epochs, saved.Sequence) {
@@ -58,12 +57,12 @@ func (s *sender) applyVersion2Repeats(ctx context.Context, outcomes []api.Outcom
 		return
 	}
 	epochs, err := s.fetchEpochsThrough(ctx, latest)
+	if err != nil {
+		// The rows keep the status unknown.
+		return
+	}
 	for index, repeat := range repeats {
-		switch {
-		case repeat == nil:
-		case err != nil:
-			outcomes[index].Status = api.StatusUnknown
-		case precedesVersion3(epochs, repeat.Sequence):
+		if repeat != nil && precedesVersion3(epochs, repeat.Sequence) {
 			outcomes[index] = *repeat
 		}
 	}

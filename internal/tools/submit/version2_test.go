@@ -49,10 +49,10 @@ func TestStaleEpochsHideNoChangedRow(t *testing.T) {
 	genesis := newGenesis(protocol.Version2)
 	file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount,expected_creditor_member\np,a,b,1.00,1\n"), euroOptions)
 	require.NoError(t, err)
-	for expected, receipt := range map[string]*query.Receipt{
-		payment.StatusSettled:  signReceipt(activateVersion3(genesis, savedSequence)),
-		payment.StatusRejected: signReceipt(activateVersion3(genesis, savedSequence-1)),
-		payment.StatusUnknown:  {Signatures: []query.ReceiptSignature{{}}},
+	for receipt, expected := range map[*query.Receipt]string{
+		signReceipt(activateVersion3(genesis, savedSequence)):   payment.StatusSettled,
+		signReceipt(activateVersion3(genesis, savedSequence-1)): payment.StatusUnknown,
+		{Signatures: []query.ReceiptSignature{{}}}:              payment.StatusUnknown,
 	} {
 		outcomes, err := sendToMockWithReceipt(t, file, genesis, receipt, savedPayment, func(api.Payment) api.Result {
 			return api.Result{Status: payment.StatusRejected, Reason: payment.ReasonDuplicateID.String()}
