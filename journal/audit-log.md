@@ -36,7 +36,25 @@ The runs differ by more than the log costs, so the profiles are the better estim
 A write returns once the kernel has the entry, which survives a killed process. The file is synced once a second, outside the lock.
 `audit_log_sync` opens it with `O_SYNC` instead. In three alternating runs of 4 s, that changed no CPU time, but raised the median latency of batches from 6.8, 6.9 and
 7.6 ms to 8.0, 8.0 and 13.2 ms, and the p99 of single payments from 11, 12 and 19 ms to 16, 115 and 29 ms. The dispatcher signs nothing while it waits, so each slow sync delays every
-payment. It is off by default, and the manual says what a power loss then costs.
+payment. It was off by default in v0.5.0, and is on since [L3107](bugs/l3107-audit-lines-lost.md).
+
+The dispatcher writes once for all requests that it sends together, and calls that arrive during a write share the next. The sync cannot overlap the ordering, since a
+request that has left may settle. It can overlap the wait for the origin's next batch. A sync that starts when that wait ends makes the request miss the batch, so the dispatcher, and the
+poller before it, start earlier by the moving average of the writes.
+
+Four replicas and the load generator ran on 4 cores and a tmpfs, alternately three times for 4 s, with a sleep of 2 ms in each write in place of a sync.
+The load was 10,000 payments a second in batches of 100, or 1,000 single ones. Intervals of 20 ms stand for a large cluster.
+
+| Median latency, ms | No sync | Sync after the wait | Sync during the wait |
+|---|---|---|---|
+| Default intervals, batches | 4.8, 4.8, 5.0 | 7.7, 7.4, 7.3 | 7.5, 7.7, 9.0 |
+| Default intervals, single | 5.5, 5.6, 6.3 | 10.3, 8.1, 8.7 | 8.5, 9.4, 10.5 |
+| Intervals of 20 ms, batches | 17.7, 17.6, 18.0 | 27.3, 24.9, 27.0 | 20.8, 19.8, 20.8 |
+| Intervals of 20 ms, single | 19.2, 18.9, 21.5 | 37.6, 36.9, 37.6 | 21.3, 21.4, 21.2 |
+
+So the default costs one to one and a half syncs. Starting early gains nothing where the interval is shorter than a sync, and saves up to a whole interval elsewhere.
+On the real disk of a busy host the medians were 6, 8 and 22 ms without the sync and 13, 15 and 20 ms with it in batches, and 21, 23 and 30 against 20, 21 and 36 ms for single payments.
+That noise exceeds the cost. A separate stage for the write was not built: the queue fills during a sync in either design.
 
 ## A full disk
 

@@ -107,7 +107,7 @@ verify_all_batches = true
 		Listen: ListenAddresses{"0.0.0.0:9000", "127.0.0.1:7105", "127.0.0.1:7106", "127.0.0.1:7107"},
 		Gateway: GatewaySettings{
 			TLSCertificate: filepath.Join(path, "gateway.crt"), TLSKey: "/etc/tls.key", keyStore: KeyStore{path},
-			AccessLogFiles: defaultAccessLogFiles, AuditLogMiB: defaultAuditLogMiB, CheckpointInterval: Duration{defaultCheckpointInterval},
+			AccessLogFiles: defaultAccessLogFiles, AuditLogSync: true, CheckpointInterval: Duration{defaultCheckpointInterval},
 		},
 		Tuning: tuning.NewDefaultTuning(4),
 	}

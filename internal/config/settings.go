@@ -41,7 +41,6 @@ type ListenAddresses struct {
 
 const (
 	defaultAccessLogFiles     = 100
-	defaultAuditLogMiB        = 4096
 	maxAuditLogMiB            = 1 << 30
 	defaultCheckpointInterval = time.Minute
 	minCheckpointInterval     = time.Second
@@ -64,11 +63,10 @@ type GatewaySettings struct {
 	ClientKey         string `toml:"client_key"`
 	// AccessLogFiles is the number of rotated access log files to keep.
 	AccessLogFiles int `toml:"access_log_files"`
-	// AuditLogMiB bounds the total size of the audit log.
+	// AuditLogMiB, unless it is 0, is the total size beyond which the oldest files of the audit log are deleted. It is 0
+	// because nothing can rebuild them. Set it only if another program copies the files in time. See journal/audit-log.md.
 	AuditLogMiB int `toml:"audit_log_mib"`
-	// AuditLogSync makes each change wait until its audit entry is on the disk, so that a power loss loses no entry. It is
-	// off because it adds a sync to the latency of every payment. Turn it on if the log must be complete after a power
-	// loss. See journal/audit-log.md.
+	// AuditLogSync makes each change wait until its audit entry is on the disk, so that a power loss loses no entry.
 	AuditLogSync bool `toml:"audit_log_sync"`
 	// CheckpointDirectory, if set, holds the gateway's checkpoints in place of the archive. Loading resolves a relative
 	// path against the replica directory.
@@ -102,7 +100,7 @@ func loadSettings(path string, published Addresses, replicaCount int, parameters
 		Admin:   published.AdminAddress,
 		Gateway: published.GatewayAddress,
 	}, Gateway: GatewaySettings{
-		AccessLogFiles: defaultAccessLogFiles, AuditLogMiB: defaultAuditLogMiB, CheckpointInterval: Duration{defaultCheckpointInterval},
+		AccessLogFiles: defaultAccessLogFiles, AuditLogSync: true, CheckpointInterval: Duration{defaultCheckpointInterval},
 	}, Tuning: tuning.NewDefaultTuning(replicaCount)}
 	content, err := readSmallFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -157,8 +155,8 @@ func (s *Settings) validate(defaults ListenAddresses, parameters protocol.Parame
 	if s.Gateway.AccessLogFiles < 1 {
 		return fmt.Errorf("gateway.access_log_files is %d, expected at least 1", s.Gateway.AccessLogFiles)
 	}
-	if size := s.Gateway.AuditLogMiB; size < 1 || size > maxAuditLogMiB {
-		return fmt.Errorf("gateway.audit_log_mib is %d, expected 1 to %d", size, maxAuditLogMiB)
+	if size := s.Gateway.AuditLogMiB; size < 0 || size > maxAuditLogMiB {
+		return fmt.Errorf("gateway.audit_log_mib is %d, expected 0 to %d", size, maxAuditLogMiB)
 	}
 	if interval := s.Gateway.CheckpointInterval.Duration; interval < minCheckpointInterval {
 		return fmt.Errorf("gateway.checkpoint_interval is %v, expected at least %v", interval, minCheckpointInterval)

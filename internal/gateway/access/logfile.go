@@ -22,6 +22,8 @@ const (
 // It removes the incomplete last line of an earlier process before its first write.
 type logFile struct {
 	lumberjack.Logger
+	// maxSize is below the size at which the Logger would rotate the file under a name of its own.
+	maxSize       int64
 	isTailChecked bool
 	// previousInfo describes the path before the previous write, and is nil if it did not exist.
 	previousInfo fs.FileInfo
@@ -36,7 +38,7 @@ func OpenLogFile(path string, fileCount int) io.WriteCloser {
 	if targetPath, err := durablefile.ResolveLink(path); err == nil {
 		path = targetPath
 	}
-	return &logFile{Logger: lumberjack.Logger{Filename: path, MaxSize: maxFileSizeMiB, MaxBackups: fileCount, Compress: true}}
+	return &logFile{Logger: lumberjack.Logger{Filename: path, MaxSize: 2 * maxFileSizeMiB, MaxBackups: fileCount, Compress: true}, maxSize: maxFileSizeMiB << 20}
 }
 
 func (f *logFile) Write(lines []byte) (int, error) {
@@ -48,6 +50,12 @@ func (f *logFile) Write(lines []byte) (int, error) {
 		f.isTailChecked = true
 	}
 	size := f.closeIfRotated()
+	if size > 0 && size+int64(len(lines)) > f.maxSize && !f.hasIncompleteLine {
+		if err := rotateFile(f.Filename, f.previousInfo); err != nil {
+			return 0, err
+		}
+		size = f.closeIfRotated()
+	}
 	skippedSize := 0
 	if f.hasIncompleteLine && size == 0 {
 		// The start of the first line is in the previous file.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -29,9 +30,11 @@ const (
 // The actions of the gateway itself.
 const (
 	// ActionClaim precedes each claim of the paying session.
-	ActionClaim        Action = "claim"
-	actionResume       Action = "resume"
-	actionOmitRefusals Action = "omit_refusals"
+	ActionClaim          Action = "claim"
+	actionStart          Action = "start"
+	actionIncompleteLine Action = "incomplete_line"
+	actionResume         Action = "resume"
+	actionOmitRefusals   Action = "omit_refusals"
 )
 
 // Entry is one line of the log. No field may hold a secret or a private detail of a payment.
@@ -44,6 +47,24 @@ type Entry struct {
 	Value string
 	// omittedCount is set in actionOmitRefusals.
 	omittedCount int64
+}
+
+// encodeEntries returns a line with the current time for each of entries.
+func encodeEntries(entries []Entry) []byte {
+	const typicalLineSize = 128
+	size := 0
+	for index := range entries {
+		size += typicalLineSize
+		for _, subject := range entries[index].Subjects {
+			size += len(subject) + len(`"",`)
+		}
+	}
+	lines := make([]byte, 0, size)
+	timeText := time.Now().UTC().Format(timeLayout)
+	for index := range entries {
+		lines = entries[index].appendLine(lines, timeText)
+	}
+	return lines
 }
 
 func (e *Entry) appendLine(line []byte, timeText string) []byte {

@@ -14,6 +14,11 @@ import (
 	"mirova.example/viewsync/internal/support/durablefile"
 )
 
+const (
+	directoryMode = 0o750
+	fileMode      = 0o640
+)
+
 // namePattern matches a file of the log. The number orders the files whatever the clock does. The time keeps a gateway
 // that has lost its disk from reusing the name of a file that has been copied elsewhere.
 var namePattern = regexp.MustCompile(`^(\d{10})-\d{8}T\d{6}Z\.jsonl$`)
@@ -27,27 +32,30 @@ func listFiles(directory string) ([]fs.DirEntry, error) {
 // logFile is appended to by one process, and never renamed.
 type logFile struct {
 	*os.File
-	size int64
+	number uint64
+	size   int64
 }
 
-func createFile(directory string, isSynchronous bool) (*logFile, error) {
-	if err := os.MkdirAll(directory, 0o750); err != nil {
+// createFile returns a file whose number exceeds lastNumber and those in directory.
+func createFile(directory string, lastNumber uint64, isSynchronous bool) (*logFile, error) {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return nil, err
 	}
 	files, err := listFiles(directory)
 	if err != nil {
 		return nil, err
 	}
-	var lastNumber uint64
 	if len(files) > 0 {
-		lastNumber, _ = strconv.ParseUint(namePattern.FindStringSubmatch(files[len(files)-1].Name())[1], 10, 64) // It has ten digits.
+		listedNumber, _ := strconv.ParseUint(namePattern.FindStringSubmatch(files[len(files)-1].Name())[1], 10, 64) // It has ten digits.
+		lastNumber = max(lastNumber, listedNumber)
 	}
-	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL | os.O_APPEND
+	// restoreIfDeleted reads the file.
+	flags := os.O_RDWR | os.O_CREATE | os.O_EXCL | os.O_APPEND
 	if isSynchronous {
 		flags |= os.O_SYNC
 	}
 	name := fmt.Sprintf("%010d-%s.jsonl", lastNumber+1, time.Now().UTC().Format("20060102T150405Z"))
-	file, err := os.OpenFile(filepath.Join(directory, name), flags, 0o640)
+	file, err := os.OpenFile(filepath.Join(directory, name), flags, fileMode)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +64,7 @@ func createFile(directory string, isSynchronous bool) (*logFile, error) {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	return &logFile{File: file}, nil
+	return &logFile{File: file, number: lastNumber + 1}, nil
 }
 
 func syncDirectories(directory string) error {

@@ -1,4 +1,4 @@
-// Package audit writes the log that names the token behind each change that a gateway orders. An entry is in the file
+// Package audit writes the log that names the token behind each change that a gateway orders. An entry is on the disk
 // before its change is signed, and a change whose entry cannot be written is not signed. See journal/audit-log.md.
 package audit
 
@@ -6,27 +6,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"mirova.example/viewsync/internal/support/health"
-	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
-	maintenanceInterval = time.Second
-	maxFileSize         = 64 << 20
+	maxFileSize = 64 << 20
 	// minFileCount bounds the share of a small log that is deleted at once.
 	minFileCount = 8
-	// Each token, and all callers without one together, have this many refusals logged, so that refusals displace few payments.
-	refusalsPerSecond = 1
-	refusalBurst      = 100
-	maxQueuedRefusals = 1024
-	timeLayout        = "2006-01-02T15:04:05.000Z"
+	timeLayout   = "2006-01-02T15:04:05.000Z"
+	// durationSampleCount is the inverse of the weight of the latest write in GetWriteDuration.
+	durationSampleCount = 8
 )
 
 var errClosed = errors.New("the gateway is stopping")
@@ -34,7 +30,7 @@ var errClosed = errors.New("the gateway is stopping")
 // Config describes the files of a Log.
 type Config struct {
 	Directory string
-	// MaxSize bounds the total size of the files in bytes.
+	// MaxSize, unless it is 0, is the total size in bytes beyond which the oldest files are deleted.
 	MaxSize int64
 	// IsSynchronous makes each write wait for the disk. Otherwise the files are synced once in maintenanceInterval.
 	IsSynchronous bool
@@ -42,74 +38,136 @@ type Config struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	config               Config
-	failing, maintenance *health.Condition
+	config                         Config
+	failing, maintenance, lowSpace *health.Condition
+	refusals                       refusalQueue
+	hasFailed                      atomic.Bool
+	writeDuration                  atomic.Int64
 
-	refusals     chan Entry
-	omittedCount atomic.Int64
-	// refusalLimits has token names as its keys, and a *rate.Limiter for each.
-	refusalLimits sync.Map
+	// pending holds the calls of WriteEntries that no write has taken, in order.
+	pendingMutex sync.Mutex
+	pending      []*pendingWrite
 
 	// lock guards the remaining fields. It is a semaphore, so that a stalled disk holds only one caller beyond its timeout.
 	lock *semaphore.Weighted
-	// current is nil until the next write creates a file. finished holds the files that maintainFiles must sync and close.
+	// current is nil until the next write creates a file. finished holds the files that maintainFiles must close.
 	current  *logFile
 	finished []*logFile
-	buffer   []byte
+	// lastNumber is that of the latest file that this process has created, or 0.
+	lastNumber uint64
+	buffer     []byte
 	// hasWritten and hasNewFile describe the time since the last maintainFiles.
 	hasWritten, hasNewFile bool
-	hasFailed, isClosed    bool
+	isClosed               bool
 }
 
-// NewLog returns a log that creates no file before its first entry. The caller must call Run.
+// pendingWrite is one call of WriteEntries.
+type pendingWrite struct {
+	lines []byte
+	// result has a capacity of 1.
+	result chan error
+}
+
+// NewLog returns a log without touching its files. The caller must call Run.
 func NewLog(config Config, registry *health.Registry) *Log {
 	return &Log{
-		config: config, lock: semaphore.NewWeighted(1), refusals: make(chan Entry, maxQueuedRefusals),
+		config: config, lock: semaphore.NewWeighted(1), refusals: refusalQueue{entries: make(chan Entry, maxQueuedRefusals)},
 		failing:     registry.Register("audit_log_failing", health.Critical, 0),
 		maintenance: registry.Register("audit_log_maintenance_failing", health.Warning, 0),
+		lowSpace:    registry.Register("audit_log_filling_disk", health.Warning, 0),
 	}
 }
 
-func (l *Log) getFileSizeLimit() int64 { return min(maxFileSize, l.config.MaxSize/minFileCount) }
+func (l *Log) getFileSizeLimit() int64 {
+	if l.config.MaxSize == 0 {
+		return maxFileSize
+	}
+	return min(maxFileSize, l.config.MaxSize/minFileCount)
+}
 
-// WriteEntries returns nil once the kernel has the entries, which then survive the end of the process. After an error,
-// the caller must not carry out their actions.
+// HasFailed reports whether the latest write has failed.
+func (l *Log) HasFailed() bool { return l.hasFailed.Load() }
+
+// GetWriteDuration returns a moving average of the time that one write takes.
+func (l *Log) GetWriteDuration() time.Duration { return time.Duration(l.writeDuration.Load()) }
+
+// WriteEntries returns nil once the entries are on the disk or, without Config.IsSynchronous, in the kernel. After an
+// error, the caller must not carry out their actions. The calls that arrive during one write share the next.
 func (l *Log) WriteEntries(ctx context.Context, entries ...Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
+	own := &pendingWrite{lines: encodeEntries(entries), result: make(chan error, 1)}
+	l.pendingMutex.Lock()
+	l.pending = append(l.pending, own)
+	l.pendingMutex.Unlock()
 	if err := l.lock.Acquire(ctx, 1); err != nil {
+		l.withdrawWrite(own)
 		return fmt.Errorf("wait for an earlier write to the audit log: %w", err)
 	}
 	defer l.lock.Release(1)
-	if l.isClosed {
-		return errClosed
+	if len(own.result) == 0 {
+		l.writePending()
 	}
+	return <-own.result
+}
+
+func (l *Log) withdrawWrite(withdrawn *pendingWrite) {
+	l.pendingMutex.Lock()
+	defer l.pendingMutex.Unlock()
+	l.pending = slices.DeleteFunc(l.pending, func(other *pendingWrite) bool { return other == withdrawn })
+}
+
+// writePending gives each pending call its result. It needs the lock.
+func (l *Log) writePending() {
+	l.pendingMutex.Lock()
+	writes := l.pending
+	l.pending = nil
+	l.pendingMutex.Unlock()
 	l.buffer = l.buffer[:0]
-	timeText := time.Now().UTC().Format(timeLayout)
-	for index := range entries {
-		l.buffer = entries[index].appendLine(l.buffer, timeText)
+	for _, current := range writes {
+		l.buffer = append(l.buffer, current.lines...)
 	}
-	err := l.appendLines(l.buffer)
+	err := errClosed
+	if !l.isClosed {
+		err = l.writeAndReport(l.buffer)
+	}
+	for _, current := range writes {
+		current.result <- err
+	}
+}
+
+func (l *Log) writeAndReport(lines []byte) error {
+	startTime := time.Now()
+	err := l.appendLines(lines)
+	// Another program may have moved the file during the write.
+	if err == nil && !l.current.isIntact() {
+		err = l.appendLines(lines)
+		if err == nil && !l.current.isIntact() {
+			err = fmt.Errorf("another program has moved or changed the new file %s", l.current.Name())
+		}
+	}
+	l.writeDuration.Add(int64(time.Since(startTime)-l.GetWriteDuration()) / durationSampleCount)
 	if err != nil {
 		err = fmt.Errorf("write the audit log: %w", err)
 	}
-	if err != nil || l.hasFailed {
+	hadFailed := l.hasFailed.Swap(err != nil)
+	if err != nil || hadFailed {
 		l.failing.Report(err)
 	}
-	l.hasFailed = err != nil
 	return err
 }
 
 func (l *Log) appendLines(lines []byte) (err error) {
-	if l.current != nil && l.current.size >= l.getFileSizeLimit() {
+	if l.current != nil && (l.current.size >= l.getFileSizeLimit() || !l.current.isIntact()) {
 		l.finishFile()
 	}
 	if l.current == nil {
-		l.current, err = createFile(l.config.Directory, l.config.IsSynchronous)
+		l.current, err = createFile(l.config.Directory, l.lastNumber, l.config.IsSynchronous)
 		if err != nil {
 			return err
 		}
+		l.lastNumber = l.current.number
 		l.hasNewFile = true
 	}
 	l.hasWritten = true
@@ -127,73 +185,4 @@ func (l *Log) appendLines(lines []byte) (err error) {
 func (l *Log) finishFile() {
 	l.finished = append(l.finished, l.current)
 	l.current = nil
-}
-
-// RecordRefusal queues entry and never waits. Beyond the rate limit of its token, it only counts the entry.
-func (l *Log) RecordRefusal(entry Entry) {
-	limit, _ := l.refusalLimits.LoadOrStore(entry.TokenName, rate.NewLimiter(refusalsPerSecond, refusalBurst))
-	if limit.(*rate.Limiter).Allow() {
-		select {
-		case l.refusals <- entry:
-			return
-		default:
-		}
-	}
-	l.omittedCount.Add(1)
-}
-
-// Run writes the refusals, syncs the files and deletes the oldest until ctx ends. Every later write fails.
-func (l *Log) Run(ctx context.Context) {
-	for isRunning := true; isRunning; {
-		isRunning = wait.Sleep(ctx, maintenanceInterval) == nil
-		l.writeRefusals(context.WithoutCancel(ctx))
-		l.maintainFiles(context.WithoutCancel(ctx), !isRunning)
-	}
-}
-
-func (l *Log) writeRefusals(ctx context.Context) {
-	var entries []Entry
-	for range len(l.refusals) {
-		entries = append(entries, <-l.refusals)
-	}
-	queuedCount, omittedCount := int64(len(entries)), l.omittedCount.Swap(0)
-	if omittedCount > 0 {
-		entries = append(entries, Entry{Action: actionOmitRefusals, omittedCount: omittedCount})
-	}
-	if l.WriteEntries(ctx, entries...) != nil {
-		l.omittedCount.Add(queuedCount + omittedCount)
-	}
-}
-
-// maintainFiles does not hold the lock while it syncs or deletes. ctx must not end.
-func (l *Log) maintainFiles(ctx context.Context, isLast bool) {
-	_ = l.lock.Acquire(ctx, 1) // It fails only after the end of ctx.
-	if l.current != nil && (isLast || !l.current.isIntact()) {
-		l.finishFile()
-	}
-	current, finished := l.current, l.finished
-	hasWritten, hasNewFile, hasFailed := l.hasWritten, l.hasNewFile, l.hasFailed
-	l.finished = nil
-	l.hasWritten, l.hasNewFile = false, false
-	l.isClosed = isLast
-	l.lock.Release(1)
-
-	var err error
-	for _, file := range finished {
-		err = errors.Join(err, file.Sync(), file.Close())
-	}
-	if current != nil && hasWritten {
-		err = errors.Join(err, current.Sync())
-	}
-	if hasNewFile {
-		err = errors.Join(err, syncDirectories(l.config.Directory), deleteOldFiles(l.config.Directory, l.config.MaxSize-l.getFileSizeLimit()))
-	}
-	// A failure stays reported until the next file, since nothing repeats the step before that.
-	if err != nil || hasNewFile {
-		l.maintenance.Report(err)
-	}
-	if hasFailed {
-		// A standby may have no other entry that ends the problem. WriteEntries reports the result.
-		_ = l.WriteEntries(ctx, Entry{Action: actionResume})
-	}
 }

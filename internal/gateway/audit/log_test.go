@@ -58,7 +58,11 @@ func TestLogContinuesAfterItsDirectoryIsDeleted(t *testing.T) {
 	require.NoError(t, os.RemoveAll(directory))
 	log.maintainFiles(t.Context(), false)
 	require.NoError(t, log.WriteEntries(t.Context(), Entry{Action: ActionClaim}))
-	require.Equal(t, len(auditfile.ReadLines(t, directory)), 1)
+	var actions []string
+	for _, line := range auditfile.ReadLines(t, directory) {
+		actions = append(actions, line.Action)
+	}
+	require.DeepEqual(t, actions, []string{"claim", "resume", "claim"})
 }
 
 func TestRefusalsOfOneCallerHideNoOthers(t *testing.T) {

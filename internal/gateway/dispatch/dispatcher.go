@@ -73,7 +73,7 @@ func (t *Term) GetNextSendTime() time.Time {
 	if session == nil {
 		return time.Time{}
 	}
-	return time.Now().Add(session.GetSendDelay())
+	return time.Now().Add(t.getSendDelay(session))
 }
 
 func (d *dispatcher) run(ctx context.Context) error {
@@ -83,7 +83,7 @@ func (d *dispatcher) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		var delay time.Duration
 		if !isDue {
-			delay = d.session.Load().GetSendDelay()
+			delay = d.getSendDelay(d.session.Load())
 		}
 		hasPartial, err := d.sendRequests(delay <= 0)
 		if err != nil {

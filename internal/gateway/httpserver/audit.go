@@ -14,21 +14,29 @@ func (s *Server) auditChange(ctx context.Context, action audit.Action, value str
 	return s.Audit.WriteEntries(ctx, audit.Entry{TokenName: getCaller(ctx).TokenName, Action: action, Subjects: subjects, Value: value})
 }
 
-// auditDecisions names each payment by the position of its reservation.
+// auditDecisions names each payment by the position of its reservation. It omits what the token has already sent.
 func (s *Server) auditDecisions(ctx context.Context, tokenName string, decisions []payment.Decision) error {
 	positions := map[audit.Action][]string{}
+	added := make(map[loggedDecision]bool, len(decisions))
 	for _, decision := range decisions {
-		action := audit.ActionAccept
+		key := loggedDecision{tokenName, audit.ActionAccept, decision.Reservation}
 		if decision.Verdict == payment.VerdictReject {
-			action = audit.ActionReject
+			key.action = audit.ActionReject
 		}
-		positions[action] = append(positions[action], formatReservation(decision.Reservation))
+		if !added[key] && !s.loggedDecisions.hasDecision(key) {
+			added[key] = true
+			positions[key.action] = append(positions[key.action], formatReservation(decision.Reservation))
+		}
 	}
 	var entries []audit.Entry
 	for action, subjects := range positions {
 		entries = append(entries, audit.Entry{TokenName: tokenName, Action: action, Subjects: subjects})
 	}
-	return s.Audit.WriteEntries(ctx, entries...)
+	if err := s.Audit.WriteEntries(ctx, entries...); err != nil {
+		return err
+	}
+	s.loggedDecisions.addDecisions(added)
+	return nil
 }
 
 func formatReservation(position payment.Position) string {

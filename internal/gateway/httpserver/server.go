@@ -135,6 +135,7 @@ type Server struct {
 	paymentStreamSlots *semaphore.Weighted
 	streamUploadBytes  *uploadBudget
 
+	loggedDecisions loggedDecisions
 	// knownDay is a payment.Date that the business day has reached, or 0.
 	knownDay atomic.Uint32
 }

@@ -1,0 +1,80 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"mirova.example/viewsync/internal/support/durablefile"
+)
+
+// restoreIfDeleted writes the file to its path again if another program has deleted it while it was open. That program may
+// have copied it before its last lines were written. The name stays, so that the next copy replaces the incomplete one.
+func (f *logFile) restoreIfDeleted() error {
+	info, err := f.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.Size() < f.size:
+		return fmt.Errorf("another program has truncated %s from %d to %d bytes", f.Name(), f.size, info.Size())
+	case info.Sys().(*syscall.Stat_t).Nlink > 0 || f.size == 0:
+		return nil
+	}
+	err = os.MkdirAll(filepath.Dir(f.Name()), directoryMode)
+	if err == nil {
+		err = durablefile.Replace(f.Name(), fileMode, func(restored io.Writer) error {
+			_, err := io.Copy(restored, io.NewSectionReader(f, 0, f.size))
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("another program has deleted %s while it was written, so a copy may lack its last lines: %w", f.Name(), err)
+	}
+	return nil
+}
+
+// repairLastLine replaces an incomplete last line, as a power loss leaves it, by an entry that has its text without NUL bytes.
+func repairLastLine(path string) error {
+	isComplete, err := endsWithLineBreak(path)
+	if isComplete || err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	completeSize := bytes.LastIndexByte(content, '\n') + 1
+	var line []byte
+	if text := bytes.Trim(content[completeSize:], "\x00"); len(text) > 0 {
+		line = encodeEntries([]Entry{{Action: actionIncompleteLine, Value: string(text)}})
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(line, int64(completeSize))
+	if err == nil {
+		err = file.Truncate(int64(completeSize + len(line)))
+	}
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// endsWithLineBreak is also true for an empty file.
+func endsWithLineBreak(path string) (bool, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err == nil, err
+	}
+	last := make([]byte, 1)
+	_, err = file.ReadAt(last, info.Size()-1)
+	return last[0] == '\n', err
+}
