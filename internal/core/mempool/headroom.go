@@ -25,10 +25,13 @@ const (
 	rateRetention = 0.9
 	// limitedTimeouts is the age at which an unlimited rate must be measured again.
 	limitedTimeouts = 20
-	// At peers.MinSustainedShare the lag is probably false, so that age is only pinnedTimeouts, or 0 if the last measurement
+	// From minPinnedShare to peers.MinSustainedShare the lag costs its voter little and is probably false, so that age is only pinnedTimeouts, or 0 if the last measurement
 	// exceeded the one before it by risingFactor. A Byzantine replica could otherwise hold a load at the rate of its first moments.
 	pinnedTimeouts = 8
 	risingFactor   = 1.1
+	minPinnedShare = 0.9 * peers.MinSustainedShare
+	// Below minMeasuredShare, a lag uses up the shared reserve within 16 s, and a measurement would delay a real rejoin.
+	minMeasuredShare = 0.5 * peers.MinSustainedShare
 	// meanTimeouts is the time constant of a lane's mean rate. It spans a stall by faulty leaders and the burst after it.
 	meanTimeouts = 10
 	// peakBytesPerSecond is a mean rate that the standard load does not reach even with such a burst.
@@ -59,6 +62,8 @@ type headroom struct {
 	// unlimitedTotalRate is the cluster's rate in that period. isRising compares it with the one before it.
 	unlimitedTotalRate float64
 	isRising           bool
+	// isMeasuring lifts the limit until a whole period has had none, whatever share a voter causes meanwhile.
+	isMeasuring bool
 	// bytesPerSecond is the limit, or 0. paidUntil is when it covers what has been admitted.
 	bytesPerSecond float64
 	paidUntil      time.Duration
@@ -124,7 +129,9 @@ func (h *headroom) updateLimit(share float64) {
 	if h.runtime.Now()-h.measuredAt >= h.committee.BaseTimeout {
 		h.endPeriod(share)
 	}
-	if share == 1 || !h.isLoadHeavy() || h.isRateOutdated(share) {
+	isLimited := share < 1 && h.isLoadHeavy()
+	h.isMeasuring = isLimited && (h.isMeasuring || h.isRateOutdated(share))
+	if !isLimited || h.isMeasuring {
 		h.bytesPerSecond = 0
 		return
 	}
@@ -135,13 +142,13 @@ func (h *headroom) updateLimit(share float64) {
 	h.bytesPerSecond = max(h.fairShare, share*h.unlimitedRate)
 }
 
-// isRateOutdated changes only with a period or with share, so that one period without a limit suffices.
+// isRateOutdated becomes true at every share that a voter can sustain, since a faulty lane may have set the rate.
 func (h *headroom) isRateOutdated(share float64) bool {
 	age := h.measuredAt - h.unlimitedAt
-	if share == peers.MinSustainedShare {
+	if share >= minPinnedShare && share <= peers.MinSustainedShare {
 		return h.isRising || age >= pinnedTimeouts*h.committee.BaseTimeout
 	}
-	return share > peers.MinSustainedShare && age >= limitedTimeouts*h.committee.BaseTimeout
+	return share >= minMeasuredShare && age >= limitedTimeouts*h.committee.BaseTimeout
 }
 
 // endPeriod updates the rates with the bytes committed since measuredAt.
@@ -166,6 +173,7 @@ func (h *headroom) endPeriod(share float64) {
 		h.isRising = totalRate > risingFactor*h.unlimitedTotalRate
 		h.unlimitedTotalRate = totalRate
 		h.unlimitedAt = now
+		h.isMeasuring = false
 	}
 	h.fairShare = h.computeFairShare()
 	h.totalBytes = 0

@@ -208,3 +208,41 @@ func TestFalseLagCannotHoldARisingLoad(t *testing.T) {
 		h.recordCommit(&protocol.BatchRef{Size: uint32(rate / ticksPerSecond)})
 	}
 }
+
+// A faulty voter's burst makes the origin measure a low rate. The voter then claims a lag for ever.
+func TestNoClaimedLagKeepsARateFromBeingMeasuredAgain(t *testing.T) {
+	const ticksPerSecond, requestsPerTick, peakBytesPerSecond, firstLoadSecond, secondCount = 50, 20, 80 << 20, 2, 60
+	for name, getShare := range map[string]func(tick int) float64{
+		"a share that the reserve's refill pays for ever": func(int) float64 { return 0.647 },
+		"a share that the refill pays in every tenth tick": func(tick int) float64 {
+			if tick%10 == 0 {
+				return 0.62
+			}
+			return peers.MinSustainedShare
+		},
+		"a share that the reserve pays for a minute": func(int) float64 { return 0.57 },
+	} {
+		clock := &manualClock{now: time.Second}
+		h := newHeadroom(environment.Runtime{Environment: clock}, fixture.NewCommittee(4), 0)
+		request, admittedCount := &protocol.Request{Payload: make([]byte, peakBytesPerSecond/ticksPerSecond/requestsPerTick)}, 0
+		for tick := range secondCount * ticksPerSecond {
+			clock.now += time.Second / ticksPerSecond
+			if tick < firstLoadSecond*ticksPerSecond {
+				h.updateLimit(1)
+				h.recordCommit(&protocol.BatchRef{LanePosition: protocol.LanePosition{Origin: 1}, Size: (20 << 20) / ticksPerSecond})
+				continue
+			}
+			h.updateLimit(getShare(tick))
+			for index := 0; index < requestsPerTick && !h.isExhausted(0); index++ {
+				h.recordAdmission(0, request)
+				h.recordCommit(&protocol.BatchRef{Size: uint32(request.Size())})
+				if tick >= secondCount/2*ticksPerSecond {
+					admittedCount++
+				}
+			}
+		}
+		if actual := float64(admittedCount) / (secondCount / 2 * ticksPerSecond * requestsPerTick); actual < getShare(0) || actual > 0.8 {
+			t.Errorf("with %s, %.2f of the load was admitted, expected from %.2f to 0.80", name, actual, getShare(0))
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# R3301: a member's readers filled its link with copies of one page
+
+- **Found by** independent tests of the limits and of participants.
+- **Symptom.** After a cut, a member's streams saturated its link, and the cluster saved 60% of its load while it needed that member. One large block stopped a participant on 5 Mbit/s for minutes.
+- **Cause.** A query asked one more replica every 400 ms, however much had arrived. Each copy slowed the others.
+- **Fix.** An attempt is slow after 400 ms without progress. With progress it gets 2 s, and each further copy twice as long, up to 8 s. The client counts the bytes of responses on the connection, because one part of a response has 128 KiB.
+  Progress can be feigned, so a replica that has deferred a hedge and then fails or is overtaken defers none for 10 minutes.
+- **Rejected.** A delay that follows the duration of earlier downloads can be inflated by a faulty replica with valid but slow pages. A message that cancels a query needs a new wire version, and would not help a participant, whose responses are queued whole.
+- **Tests.** `TestPageThatArrivesSlowlyIsRarelyRequestedAgain`: 1.5 MB at 10 Mbit/s took 11 copies, and now takes one. `TestReplicaThatSendsEndlessBytesOrNoneDelaysFewReads` bounds the cost of feigned progress.
+- **Cost.** A faulty replica that sends bytes and then a valid page can delay a read by 2 s in place of 0.4 s. A page that takes over 2 s is still downloaded twice.
