@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,7 +34,7 @@ func newExportCommand() *cobra.Command {
 	var isOffline bool
 	var timeout time.Duration
 	command := &cobra.Command{
-		Use:   "export accounts|payments",
+		Use:   "export accounts|payments|settings",
 		Short: "Print the accounts or the ordered payments of a replica as CSV",
 		Long: `Print CSV from the member's own running replica or, with --offline, from its stopped one.
 
@@ -42,20 +44,25 @@ func newExportCommand() *cobra.Command {
             expected_creditor_member,checksum,expires_at,requires_acceptance,debtor_name,creditor_name,debtor_address,
             creditor_address,debtor_bic,creditor_bic,purpose_code,envelope; the amount is a decimal. From protocol
             version 5, only the member's own payments have a reference and details
+  settings  member,member_name,acceptance_mode,bank_code,settlement_account: what the members must repeat in a cluster
+            that starts from an export of accounts; it needs --offline
 
 Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 		Example: `  viewsync export accounts --dir cluster/replica-0 > accounts.csv
   viewsync export payments --dir cluster/replica-0 --date 2027-01-08 > payments.csv
   viewsync export payments --dir cluster/replica-0 --from-sequence 5000 --to-sequence 6000 > payments.csv`,
 		Args: func(_ *cobra.Command, arguments []string) error {
-			if len(arguments) != 1 || arguments[0] != "accounts" && arguments[0] != "payments" {
-				return fmt.Errorf("the arguments are %q, expected accounts or payments", arguments)
+			if len(arguments) != 1 || !slices.Contains([]string{"accounts", "payments", "settings"}, arguments[0]) {
+				return fmt.Errorf("the arguments are %q, expected accounts or payments, or settings with --offline", arguments)
 			}
 			return nil
 		},
 		PreRunE: func(command *cobra.Command, arguments []string) (err error) {
-			if arguments[0] == "accounts" {
-				err = refuseFlags(command, "accounts, which are exported as of the last block", "from-sequence", "to-sequence", "date")
+			if arguments[0] == "settings" && !isOffline {
+				return errors.New("settings needs --offline; a running gateway lists the members' modes and mapped bank codes at /v1/members")
+			}
+			if arguments[0] != "payments" {
+				err = refuseFlags(command, arguments[0]+", which are exported as of the last block", "from-sequence", "to-sequence", "date")
 			}
 			if err == nil && isOffline {
 				err = refuseFlags(command, "--offline", "timeout")
@@ -96,6 +103,9 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 					return err
 				}
 				offline.Replica = *replica
+				if arguments[0] == "settings" {
+					return offline.WriteSettings(command.Context(), command.OutOrStdout())
+				}
 				exporter = offline
 			} else {
 				connection, err := openOwnReplica(directory)

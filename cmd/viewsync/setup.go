@@ -202,11 +202,21 @@ func printCluster(output io.Writer, cluster *config.Cluster) error {
 	for _, replica := range cluster.Replicas {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", replica.ID, replica.Name, replica.PeerAddress, replica.ReplicaKey)
 	}
+	for _, participant := range cluster.Participants {
+		fmt.Fprintf(table, "%d\t%s\t(participant)\t%s\n", participant.ID, participant.Name, participant.ReplicaKey)
+	}
+	if len(cluster.Participants) > 0 {
+		fmt.Fprintln(table, "\nThe file lists participants, so this cluster can never admit or replace a replica.")
+	}
 	accounts := fmt.Sprintf("%d generated", cluster.Genesis.AccountCount)
 	if cluster.Genesis.HasFile() {
 		accounts = "file with genesis hash " + cluster.Genesis.FileSHA256.String()
 	}
 	fmt.Fprintf(table, "\nCluster:\t%s\nCurrency:\t%s\nAccounts:\t%s\n", cluster.Name, cmp.Or(cluster.Currency, "none"), accounts)
+	fmt.Fprintf(table, "Format version:\t%d\n", cluster.FormatVersion)
+	fmt.Fprintf(table, "Protocol:\tbase_timeout %s, status_interval %s, lane_weight %d\n",
+		cluster.Protocol.BaseTimeout.Duration, cluster.Protocol.StatusInterval.Duration, cluster.Protocol.LaneWeight)
+	fmt.Fprintf(table, "Checkpoint:\tinterval_bytes %d, interval_blocks %d\n", cluster.Checkpoint.IntervalBytes, cluster.Checkpoint.IntervalBlocks)
 	for _, key := range slices.Sorted(maps.Keys(cluster.Application)) {
 		fmt.Fprintf(table, "Parameter:\t%q = %q\n", key, cluster.Application[key])
 	}

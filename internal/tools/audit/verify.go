@@ -71,6 +71,8 @@ type Report struct {
 	LastSequence  protocol.Sequence `json:"last_sequence"`
 	// LastSkipped is the last block that OnExecuted did not get, or 0.
 	LastSkipped protocol.Sequence `json:"-"`
+	// Participants are those after LastSequence, if the state was rebuilt.
+	Participants *protocol.Participants `json:"-"`
 	// BlockHash is that of the block at LastSequence.
 	BlockHash        string `json:"block_hash"`
 	CertificateCount uint64 `json:"certificates"`
@@ -257,6 +259,7 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 		v.report.BlockHash = chain.previous.block.Block.Hash.String()
 	}
 	v.report.InstructionCount = v.machine.Executor().InstructionCount()
+	v.report.Participants = v.machine.Executor().GetParticipants()
 	return &v.report, nil
 }
 

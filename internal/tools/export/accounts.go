@@ -57,16 +57,38 @@ func (e *Exporter) WriteAccounts(ctx context.Context, output io.Writer) error {
 	if _, err := e.waitForBarrier(ctx); err != nil {
 		return err
 	}
+	memberNames, err := e.readMemberNames(ctx)
+	if err != nil {
+		return err
+	}
 	if err := writeHeader(output, accountColumns); err != nil {
 		return err
 	}
-	return pipeline.Map(ctx, accountQueueLength, e.Reader.ReadState, e.formatAccounts, func(text []byte) error {
+	formatPage := func(records [][]byte) ([]byte, error) { return formatAccounts(records, memberNames) }
+	return pipeline.Map(ctx, accountQueueLength, e.Reader.ReadState, formatPage, func(text []byte) error {
 		_, err := output.Write(text)
 		return err
 	})
 }
 
-func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
+func (e *Exporter) readMemberNames(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, e.Timeout)
+	defer cancel()
+	participants, err := e.Reader.ListParticipants(ctx)
+	return addParticipantNames(e.MemberNames, e.Reader.GetEpochs().Latest(), participants), err
+}
+
+// addParticipantNames returns a copy of memberNames that also has the name of each of participants at its member number.
+func addParticipantNames(memberNames []string, committee *protocol.Committee, participants []*protocol.Participant) []string {
+	names := make([]string, committee.GetFirstParticipant())
+	copy(names, memberNames)
+	for _, participant := range participants {
+		names = append(names, participant.Name)
+	}
+	return names
+}
+
+func formatAccounts(records [][]byte, memberNames []string) ([]byte, error) {
 	const typicalRowSize = 56
 	buffer := bytes.NewBuffer(make([]byte, 0, typicalRowSize*len(records)))
 	rows := csvfile.NewWriter(buffer)
@@ -75,7 +97,7 @@ func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 		if err := protocol.Decode(encoded, &record); err != nil {
 			return nil, err
 		}
-		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance, Status: record.status}, e.MemberNames); err != nil {
+		if err := writeAccount(rows, payment.Account{ID: string(record.id), Member: int(record.member), Balance: record.balance, Status: record.status}, memberNames); err != nil {
 			return nil, err
 		}
 	}
@@ -85,8 +107,8 @@ func (e *Exporter) formatAccounts(records [][]byte) ([]byte, error) {
 
 // writeAccount names the owner, so that a cluster whose members have other numbers refuses the row.
 func writeAccount(rows *csvfile.Writer, account payment.Account, memberNames []string) error {
-	if account.Member >= len(memberNames) {
-		return fmt.Errorf("an account belongs to member %d, but the cluster file has %d members", account.Member, len(memberNames))
+	if account.Member >= len(memberNames) || memberNames[account.Member] == "" {
+		return fmt.Errorf("an account belongs to member %d, which was unknown when the export began; repeat the export", account.Member)
 	}
 	return rows.WriteRow(csvfile.EscapeAccountID(account.ID), strconv.Itoa(account.Member), strconv.FormatInt(account.Balance, 10), memberNames[account.Member], account.Status.String())
 }

@@ -18,7 +18,7 @@ func TestExportedAccountsAreReadUnchanged(t *testing.T) {
 	var file bytes.Buffer
 	require.NoError(t, writeHeader(&file, accountColumns))
 	for record := range EncodeAccounts(slices.Values(expected)) {
-		row, err := (&Exporter{MemberNames: []string{"Bank"}}).formatAccounts([][]byte{record})
+		row, err := formatAccounts([][]byte{record}, []string{"Bank"})
 		require.NoError(t, err)
 		file.Write(row)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
 
 	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/ledger"
@@ -23,9 +24,41 @@ type OfflineExporter struct {
 	Opener      payment.Opener
 }
 
+// rebuildLedger audits the replica, which gives Ledger the state of its last committed block. It returns the members' names then.
+func (e *OfflineExporter) rebuildLedger(ctx context.Context) (memberNames []string, _ error) {
+	report, err := e.Replica.VerifyAfterGaps(ctx, e.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	return addParticipantNames(e.MemberNames, e.Replica.Committee, report.Participants.ListEntries()), nil
+}
+
+// WriteSettings writes the members' acceptance modes and settlement accounts as of the replica's last committed block.
+func (e *OfflineExporter) WriteSettings(ctx context.Context, output io.Writer) error {
+	memberNames, err := e.rebuildLedger(ctx)
+	if err != nil {
+		return err
+	}
+	rows := csvfile.NewWriter(output)
+	if err := rows.WriteRow("member", "member_name", "acceptance_mode", "bank_code", "settlement_account"); err != nil {
+		return err
+	}
+	for _, setting := range e.Ledger.ListMemberSettings() {
+		mode := ""
+		if setting.BankCode == "" {
+			mode = setting.Mode.String()
+		}
+		if err := rows.WriteRow(strconv.Itoa(setting.Member), memberNames[setting.Member], mode, setting.BankCode, setting.SettlementAccount); err != nil {
+			return err
+		}
+	}
+	return rows.Flush()
+}
+
 // WriteAccounts writes every account as of the replica's last committed block, once the audit has passed.
 func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) error {
-	if _, err := e.Replica.VerifyAfterGaps(ctx, e.Ledger); err != nil {
+	memberNames, err := e.rebuildLedger(ctx)
+	if err != nil {
 		return err
 	}
 	rows := csvfile.NewWriter(output)
@@ -33,7 +66,7 @@ func (e *OfflineExporter) WriteAccounts(ctx context.Context, output io.Writer) e
 		return err
 	}
 	for account := range e.Ledger.ListAccounts() {
-		if err := writeAccount(rows, account, e.MemberNames); err != nil {
+		if err := writeAccount(rows, account, memberNames); err != nil {
 			return err
 		}
 	}
