@@ -16,19 +16,27 @@ const (
 	ContentEqual
 	// ContentUnknown means that the public fields are equal, and that an envelope hides the others.
 	ContentUnknown
+	// ContentEqualWithoutDetails means that the only difference is one that submit of v0.4.0 makes. It omits the Details of a
+	// pacs.008 under any version, so only one of the transfers has any, and the ID is also an ISO 20022 identifier.
+	ContentEqualWithoutDetails
 )
 
 var instructionPool = sync.Pool{New: func() any { return new(Instruction) }}
 
-// HasSameContent reports whether CompareContent finds two transfers equal.
+// IsRepeat reports whether the resent transfer repeats the recorded one. mayOmitDetails means that submit of v0.4.0 may have
+// sent either, which it can only in a cluster that began before CompactVersion.
+func (c Comparison) IsRepeat(mayOmitDetails bool) bool {
+	return c == ContentEqual || c == ContentEqualWithoutDetails && mayOmitDetails
+}
+
+// HasSameContent is Comparison.IsRepeat for a cluster that began before CompactVersion.
 func HasSameContent(recorded, resent []byte) bool {
-	return CompareContent(recorded, resent) == ContentEqual
+	return CompareContent(recorded, resent).IsRepeat(true)
 }
 
 // CompareContent reports whether two encoded transfers are the same payment: all their fields are equal, whatever their
 // layout and the spelling of an IBAN or of the ID. If either has the layout of version 1, only the fields of version 1
-// count. If recorded has that of version 2, Details do not, since a file's first submission may have omitted them. Nor
-// do they if only one has any and the ID is also an ISO 20022 identifier: submit of v0.4.0 omits those of a pacs.008 under any version. A
+// count. If recorded has that of version 2, Details do not, since a file's first submission may have omitted them. A
 // cancellation has the content of its payment. See OpenTransfer for a transfer with an envelope.
 func CompareContent(recorded, resent []byte) Comparison {
 	if bytes.Equal(recorded, resent) {
@@ -59,12 +67,12 @@ func CompareContent(recorded, resent []byte) Comparison {
 		hasEnvelope = hasEnvelope || instruction.Envelope.State != EnvelopeAbsent
 	}
 	lacksDetails := transfers[0].Details == Details{} || transfers[1].Details == Details{}
-	ignoresDetails = ignoresDetails || lacksDetails && transfers[0].hasISOIdentifierAsID()
+	hasOmittedDetails := !ignoresDetails && !hasVersion1 && lacksDetails && transfers[0].Details != transfers[1].Details && transfers[0].hasISOIdentifierAsID()
 	for index := range transfers {
 		if hasVersion1 {
 			transfers[index] = getVersion1Content(transfers[index])
 		}
-		if ignoresDetails {
+		if ignoresDetails || hasOmittedDetails {
 			transfers[index].Details = Details{}
 		}
 		if hasEnvelope {
@@ -77,6 +85,8 @@ func CompareContent(recorded, resent []byte) Comparison {
 		return ContentDiffers
 	case hasEnvelope:
 		return ContentUnknown
+	case hasOmittedDetails:
+		return ContentEqualWithoutDetails
 	}
 	return ContentEqual
 }

@@ -61,22 +61,47 @@ func TestResendAcrossTheUpgradeMayAddDetails(t *testing.T) {
 
 // submit of v0.4.0 omits the parties of a pacs.008 under protocol version 5 too.
 func TestPacs008RepeatsWithAndWithoutItsParties(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	payer := cluster.startPayer()
+	cluster := newScriptedClusterOfVersion(t, protocol.Version4)
+	cluster.chain.ActivateVersion(protocol.Version5)
 	newForms := func(id string) (withParties, withoutParties api.Payment) {
 		withParties, withoutParties = newPrivatePayment(id), newPayment(id, "1")
 		withParties.TransactionID, withoutParties.TransactionID, withoutParties.Reference = id, id, withParties.Reference
 		return withParties, withoutParties
 	}
+	// The scripted activation has no epoch proof, so the gateway would sign no details itself.
+	detailed, _ := newForms("later release first")
+	transfer, err := detailed.ParseTransfer(payment.Currency{Code: "EUR", Exponent: 2})
+	require.NoError(t, err)
+	encoded, err := payment.AppendUnsealedTransfer(nil, transfer)
+	require.NoError(t, err)
+	cluster.executeEncodedAsEarlierGateway(0, encoded)
+	payer := cluster.startPayer()
 	withParties, withoutParties := newForms("earlier release first")
-	payer.requireOutcomes("settled repeated", withoutParties, withParties)
+	payer.requireSettled(withoutParties)
 	payer.requireOutcomes("repeated", withParties)
 	withParties.Reference = "Invoice 8"
 	payer.requireOutcomes("duplicate_id", withParties)
 	withParties, withoutParties = newForms("later release first")
-	payer.requireSettled(withParties)
 	withParties.DebtorName = "Other"
 	payer.requireOutcomes("repeated duplicate_id", withoutParties, withParties)
+	cluster.requireTotalPaid(200)
+}
+
+// That submit cannot open the file of a cluster that began with version 5.
+func TestAddedOrDroppedDetailsAreOtherContent(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	for _, id := range []string{"added", "dropped"} {
+		first, second := newPayment(id, "1"), newPayment(id, "1")
+		first.TransactionID = id
+		second.TransactionID = id
+		second.PurposeCode = "SALA"
+		if id == "dropped" {
+			first, second = second, first
+		}
+		payer.requireOutcomes("settled duplicate_id", first, second)
+		payer.requireOutcomes("duplicate_id repeated", second, first)
+	}
 	cluster.requireTotalPaid(200)
 }
 

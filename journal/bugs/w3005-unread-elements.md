@@ -17,6 +17,10 @@ The lookups of `submit` are in `paymentfile`, and the gateway calls the same fun
 `INST` without a deadline, and remittance text that would be lost, are refused unless the payment is already saved. Both could have been used instead, with a default deadline or a joined reference.
 That was rejected because it changes the payment's content: the resend of a payment that v0.5.0 had settled would be `duplicate_id`, and a member's gateways may be of both releases for weeks.
 
+A resend that added or dropped private details was reported as settled if its ID was also an ISO 20022 identifier. That exception exists for `submit` of v0.4.0, which omits the details of a pacs.008.
+That program cannot open the file of a cluster that began with version 5, so such a cluster now compares strictly. An older cluster keeps the exception: a record does not say which program sent it,
+and `duplicate_id` would tell the bank that a settled payment of its file was rejected.
+
 A camt.056 without `Assgnmt` was refused with the advice to ignore its root element. It now gets the advice to cancel or to ask for a return.
 
 ## Cost
@@ -24,4 +28,4 @@ A camt.056 without `Assgnmt` was refused with the advice to ignore its root elem
 A pacs.002 that states the payer's member number, or a business day that is not the payment's date, reads the reservation's block.
 
 Tests: `TestEveryMessagePassesTheSameChecks`, `TestDecisionComparesEveryStatedFact`, `TestMessageThatWouldLoseAnElementOnlyRepeatsASavedPayment`,
-`TestMisreadIDIsNeitherDeniedNorPaidAgainOverHTTP` and `FuzzReadAnyMessage`.
+`TestMisreadIDIsNeitherDeniedNorPaidAgainOverHTTP`, `TestAddedOrDroppedDetailsAreOtherContent` and `FuzzReadAnyMessage`.

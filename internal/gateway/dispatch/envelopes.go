@@ -67,6 +67,7 @@ func (m *ReadMonitor) openRecord(record *outgoingindex.Record) (*outgoingindex.R
 		return nil, nil
 	}
 	opened := *record
+	opened.MayOmitDetails = m.GenesisVersion < payment.CompactVersion
 	var err error
 	opened.Opened, err = payment.OpenTransfer(record.Instruction, m.opener)
 	return &opened, err

@@ -41,6 +41,9 @@ type rowHistory struct {
 
 // ReadMonitor times the reads of the outbox, which cannot be cancelled. It is safe for concurrent use.
 type ReadMonitor struct {
+	// GenesisVersion is the protocol version in which the cluster began. It must be set before the first read.
+	GenesisVersion protocol.Version
+
 	slots  *semaphore.Weighted
 	opener payment.Opener
 

@@ -157,7 +157,7 @@ func (r *Row) matchesRecord(record *outgoingindex.Record) bool {
 		return false
 	}
 	if r.returnDigest == "" {
-		return payment.HasSameContent(record.GetContent(), r.data)
+		return payment.CompareContent(record.GetContent(), r.data).IsRepeat(record.MayOmitDetails)
 	}
 	recorded := DecodeTransfer(record)
 	return recorded.Purpose == payment.PurposeReturn && recorded.InstructionID == r.returnDigest
@@ -169,7 +169,7 @@ func (r *Row) matchesRow(earlier *Row) bool {
 		return r.returnDigest == earlier.returnDigest
 	}
 	// The first argument ignores details if it has the layout of version 2, which the record of earlier would not have.
-	return payment.HasSameContent(earlier.data, r.data) && payment.HasSameContent(r.data, earlier.data)
+	return payment.CompareContent(earlier.data, r.data) == payment.ContentEqual && payment.CompareContent(r.data, earlier.data) == payment.ContentEqual
 }
 
 func (r *Row) hasExpired(cutoff payment.Date) bool { return r.date != 0 && r.date < cutoff }

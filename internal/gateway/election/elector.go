@@ -126,6 +126,7 @@ func New(config Config) *Elector {
 		reads:          dispatch.NewReadMonitor(config.Opener),
 		payerChanged:   make(chan struct{}),
 	}
+	e.reads.GenesisVersion = config.Client.GetEpochs().GetCommittee(0).Version
 	e.endDiscovery = sync.OnceFunc(func() { close(e.discoveryEnded) })
 	e.registerMetrics()
 	return e

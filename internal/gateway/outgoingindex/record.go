@@ -21,6 +21,8 @@ type Record struct {
 	Result      []byte
 	// Opened, unless it is nil, is the result of payment.OpenTransfer for Instruction. The outbox never stores it.
 	Opened []byte
+	// MayOmitDetails is the argument of payment.Comparison.IsRepeat for the record. The outbox never stores it.
+	MayOmitDetails bool
 }
 
 // GetContent returns Opened if it is set, and otherwise Instruction.
