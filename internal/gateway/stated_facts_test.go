@@ -9,6 +9,8 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/iso20022"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -192,4 +194,48 @@ func TestMessageThatWouldLoseAnElementOnlyRepeatsASavedPayment(t *testing.T) {
 		payer.requireReport("", message, paymentID+" ACSC repeated"+remark)
 	}
 	cluster.requireTotalPaid(400)
+}
+
+func TestSupersededGatewayAnswersNoStatusRequestWithPending(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cutLink := advertiseRelay(t, cluster.directories[0])
+	first := cluster.startPayer()
+	cluster.withholdPayment("tx")
+	first.requireUnknownOutcome(newPayment("tx", "1"))
+	cluster.waitForRequests(1)
+	request := formatStatusRequest(transactionElement)
+	first.requireReport("", request, "tx PDNG")
+	cutLink()
+	cluster.startStandby(1).requireSettled(newPayment("tx", "1"))
+	response := first.sendRequest(http.MethodPost, api.ISO20022Path+"?timeout_ms=1000", request)
+	defer response.Body.Close()
+	if report := first.readValidResponse(response); response.StatusCode == http.StatusOK {
+		require.Equal(t, summarizeReport(t, report), "tx ACSC")
+	} else if response.StatusCode != http.StatusGatewayTimeout {
+		require.Equal(t, response.StatusCode, http.StatusServiceUnavailable)
+	}
+}
+
+// The ledger stores no MsgId.
+func TestStatusRequestTellsMessagesApartByMsgIdAlone(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	payer.requireReport("", formatTransferMessage(formatTransaction("tx", "")), "tx ACSC")
+	response := payer.sendRequest(http.MethodPost, api.ISO20022Path, formatStatusRequestOf("never-sent", transactionElement))
+	defer response.Body.Close()
+	summary := summarizeReport(t, payer.readValidResponse(response))
+	knownbug.ExpectFailure(t, "W3004", func(t testing.TB) { require.Equal(t, summary, "tx PDNG NARR mismatch") })
+}
+
+// No record says whether submit of v0.4.0 has omitted the details of its payment.
+func TestAddedDetailsAreOtherContentInAnUpgradedCluster(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version4)
+	cluster.chain.ActivateVersion(protocol.Version5)
+	payer := cluster.startPayer()
+	submitted := newPaymentOfTransaction("tx", "1")
+	submitted.Reference = "Invoice 7"
+	payer.requireSettled(submitted)
+	submitted.PurposeCode = "SALA"
+	response := payer.sendRequest(http.MethodPost, "/v1/payments", submitted)
+	defer response.Body.Close()
+	knownbug.ExpectFailure(t, "W3005", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusConflict) })
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -47,8 +46,8 @@ type selection struct {
 	start       api.Position
 	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
 	isReserved bool
-	// addsDocuments sets api.OrderedPayment.Document.
-	addsDocuments bool
+	// documents, unless it is nil, sets api.OrderedPayment.Document.
+	documents *documentFormatter
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
 	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
@@ -102,7 +101,9 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		return err
 	}
 	selected := &selection{Server: s, start: start, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
-	selected.addsDocuments = addsDocuments
+	if addsDocuments {
+		selected.documents = s.newDocumentFormatter()
+	}
 	caller := getCaller(ctx)
 	selected.checkCaller = func(ctx context.Context) error {
 		return cmp.Or(s.Elector.WaitForRevocations(ctx), caller.CheckToken(ctx))
@@ -138,7 +139,7 @@ func (s *Server) readHead(ctx context.Context) (protocol.Sequence, error) {
 }
 
 // selectPayment returns the payment in entry, or nil if entry holds none or precedes the start.
-func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, error) {
+func (s *selection) selectPayment(ctx context.Context, entry *query.Entry) (*api.OrderedPayment, error) {
 	if entry.Sequence == s.start.Sequence && entry.Index < s.start.Index {
 		return nil, nil
 	}
@@ -147,10 +148,14 @@ func (s *selection) selectPayment(entry *query.Entry) (*api.OrderedPayment, erro
 		decodeEntry = api.DecodeReservedEntry
 	}
 	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
-	if ordered != nil && s.addsDocuments {
-		ordered.Document, err = iso20022.FormatIncoming(ordered, s.Committee.ClusterID, s.Currency)
+	if ordered == nil || s.documents == nil {
+		return ordered, err
 	}
-	return ordered, err
+	ordered.Document, err = s.documents.formatDocument(ctx, ordered)
+	if err != nil {
+		return nil, err
+	}
+	return ordered, nil
 }
 
 func (s *Server) getStreamPage(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
@@ -178,7 +183,7 @@ func (s *selection) readPayments(ctx context.Context, limit int) (payments []*ap
 			return payments, next, err
 		}
 		for index := range entries {
-			ordered, err := s.selectPayment(&entries[index])
+			ordered, err := s.selectPayment(ctx, &entries[index])
 			if ordered != nil {
 				payments, next = append(payments, ordered), ordered.GetNext()
 			}
@@ -213,7 +218,7 @@ func (s *Server) streamPayments(ctx context.Context, writer http.ResponseWriter,
 			err := current.run(request.Context())
 			if err != nil {
 				// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
-				_ = current.writeEvents(nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
+				_ = current.writeEvents(request.Context(), nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
 			}
 			return err != nil
 		})
@@ -230,7 +235,7 @@ func (s *stream) run(ctx context.Context) error {
 	for idleSince := time.Now(); next.Sequence <= last; {
 		// A caller that resumes at next_sequence would receive the payments before from_index again.
 		if next.Index == 0 {
-			if err := s.writeEvents(entries, s.newPositionEvent(api.EventProgress, next)); err != nil {
+			if err := s.writeEvents(ctx, entries, s.newPositionEvent(api.EventProgress, next)); err != nil {
 				return err
 			}
 		}
@@ -262,7 +267,7 @@ func (s *stream) run(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.writeEvents(entries, s.newPositionEvent(api.EventEnd, next))
+	return s.writeEvents(ctx, entries, s.newPositionEvent(api.EventEnd, next))
 }
 
 // refreshHead leaves existingSequence unchanged while nothing can be ordered.
@@ -279,14 +284,18 @@ func (s *stream) newPositionEvent(eventType string, next api.Position) api.Strea
 }
 
 // writeEvents sends the selected payments of entries, then last.
-func (s *stream) writeEvents(entries []query.Entry, last api.StreamEvent) error {
+func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last api.StreamEvent) error {
 	controller := http.NewResponseController(s.writer)
 	if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return err
 	}
 	for index := range entries {
-		ordered, err := s.selectPayment(&entries[index])
-		if ordered != nil {
+		ordered, err := s.selectPayment(ctx, &entries[index])
+		// The document of a return may have waited for history.
+		if ordered != nil && ordered.Original != nil {
+			err = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
+		}
+		if ordered != nil && err == nil {
 			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered, Cursor: s.formatCursor(ordered.GetNext())})
 		}
 		if err != nil {

@@ -30,15 +30,15 @@ func FormatMessageID(clusterID protocol.Hash, position api.Position) string {
 func getMessageIDPrefix(clusterID protocol.Hash) string { return fmt.Sprintf("%x-", clusterID[:3]) }
 
 // FormatIncoming returns a settled or reserved payment as a pacs.008 document, and a return as a pacs.004 document. It
-// returns an empty string for a funding.
-func FormatIncoming(ordered *api.OrderedPayment, clusterID protocol.Hash, currency payment.Currency) (string, error) {
+// returns an empty string for a funding. original is the payment that a return pays back, or nil if that is unknown.
+func FormatIncoming(ordered *api.OrderedPayment, original *payment.Transfer, clusterID protocol.Hash, currency payment.Currency) (string, error) {
 	transfer, err := ordered.ParseTransfer(currency)
 	if err != nil || transfer.Purpose.IsLiquidity() {
 		return "", err
 	}
 	var document strings.Builder
 	const bufferSize = 256
-	w := &incomingWriter{Writer: Writer{Output: bufio.NewWriterSize(&document, bufferSize)}, ordered: ordered, transfer: transfer}
+	w := &incomingWriter{Writer: Writer{Output: bufio.NewWriterSize(&document, bufferSize)}, ordered: ordered, transfer: transfer, original: original}
 	name, layout, writeTransaction := IncomingTransferName, &transferLayout, w.writeTransfer
 	if transfer.Purpose == payment.PurposeReturn {
 		name, layout, writeTransaction = IncomingReturnName, &returnLayout, w.writeReturn
@@ -59,6 +59,7 @@ type incomingWriter struct {
 	Writer
 	ordered  *api.OrderedPayment
 	transfer payment.Transfer
+	original *payment.Transfer
 	// omittedIDs holds the element name and the value of each identifier that the schema does not allow.
 	omittedIDs [][2]string
 }
@@ -120,8 +121,7 @@ func (w *incomingWriter) writeReturn() {
 	t.Original.ID = original.ID
 	t.Original.ReturnReason = w.ordered.ReturnReason
 	w.writeIdentifier("RtrId", t.ID, "", IsISOIdentifier)
-	w.writeIdentifier("OrgnlEndToEndId", t.EndToEndID, "", IsISOIdentifier)
-	w.writeIdentifier("OrgnlTxId", original.ID, "", IsISOIdentifier)
+	w.writeOriginalIdentifiers()
 	if original.Index != nil {
 		w.WriteText(api.FormatPosition(api.Position{Sequence: original.Sequence, Index: *original.Index}), "OrgnlClrSysRef")
 	}
@@ -139,6 +139,21 @@ func (w *incomingWriter) writeReturn() {
 	w.WriteAccount(t.Creditor, "DbtrAcct")
 	w.WriteAccount(t.Debtor, "CdtrAcct")
 	w.WriteMarkup("</OrgnlTxRef>")
+}
+
+// writeOriginalIdentifiers repeats those that writeTransfer gave the original. The return itself holds only its EndToEndId, and
+// its ID, which need not be its TxId.
+func (w *incomingWriter) writeOriginalIdentifiers() {
+	original := w.original
+	if original == nil {
+		w.writeIdentifier("OrgnlEndToEndId", w.transfer.EndToEndID, "", IsISOIdentifier)
+		w.omittedIDs = append(w.omittedIDs, [2]string{"unavailable_original_id", w.transfer.Original.ID})
+		return
+	}
+	w.writeIdentifier("OrgnlInstrId", original.InstructionID, "", IsISOIdentifier)
+	w.writeIdentifier("OrgnlEndToEndId", original.EndToEndID, "", IsISOIdentifier)
+	w.writeIdentifier("OrgnlTxId", cmp.Or(original.TransactionID, original.ID), "", IsISOIdentifier)
+	w.writeIdentifier("OrgnlUETR", original.UETR, "", IsISOUETR)
 }
 
 func (w *incomingWriter) writeSupplements() {

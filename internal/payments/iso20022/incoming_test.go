@@ -18,7 +18,7 @@ func formatSettled(t *testing.T, transfer payment.Transfer) string {
 		Position: api.Position{Sequence: 5, Index: 1}, Time: time.Unix(1_800_000_000, 0), Payment: api.NewPayment(transfer, euroOptions.Currency),
 		Result: api.Result{Status: payment.StatusSettled, CreditorMember: new(protocol.MemberID(2)), BusinessDay: sampleDate},
 	}
-	document, err := FormatIncoming(ordered, protocol.Hash{}, euroOptions.Currency)
+	document, err := FormatIncoming(ordered, nil, protocol.Hash{}, euroOptions.Currency)
 	require.NoError(t, err)
 	return document
 }
@@ -51,7 +51,7 @@ func TestIncomingDocumentsKeepWhatTheSchemaDoesNotAllow(t *testing.T) {
 		expected []string
 	}{
 		IncomingTransferName: {paid, []string{transfer.UETR, longAddress, "2027-01-15T08:00:07Z", "<Cd>INST</Cd>"}},
-		IncomingReturnName:   {returned, []string{"<OrgnlClrSysRef>3-0<", "<Prtry>too late<"}},
+		IncomingReturnName:   {returned, []string{"<OrgnlClrSysRef>3-0<", "<Prtry>too late<", "unavailable_original_id"}},
 	} {
 		document := formatSettled(t, test.transfer)
 		isoschema.ValidateDocument(t, name, document)
