@@ -29,9 +29,10 @@ type EnvelopeState uint8
 const (
 	// EnvelopeAbsent means that the transfer has no envelope, or that it has been opened.
 	EnvelopeAbsent EnvelopeState = iota
-	// EnvelopeSealed means that the reader has neither of the envelope's keys.
+	// EnvelopeSealed means that the envelope has not been opened, or belongs to other members.
 	EnvelopeSealed
-	// EnvelopeUnreadable means that the reader has a key, and that the payer did not seal a valid plaintext with it.
+	// EnvelopeUnreadable means that the envelope names a key of the reader, but that the reader has lost that key, or that the
+	// payer did not seal a valid plaintext with it.
 	EnvelopeUnreadable
 )
 
@@ -74,8 +75,8 @@ func (e *Envelope) HidesAccount() bool { return e.HidesDebtor || e.HidesCreditor
 
 // Opener opens envelopes with the keys of one reader.
 type Opener interface {
-	// OpenEnvelope calls SetPlaintext if instruction, which was decoded from data, has an envelope and the reader has one
-	// of its keys. An error means that a later call may still open the envelope.
+	// OpenEnvelope calls SetPlaintext if instruction, which was decoded from data, has an envelope that names a key
+	// of the reader. An error means that a later call may still open the envelope.
 	OpenEnvelope(data []byte, instruction *Instruction) error
 }
 

@@ -12,13 +12,13 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/server"
-	"mirova.example/viewsync/internal/tools/audit"
 	"mirova.example/viewsync/internal/tools/export"
 )
 
@@ -96,12 +96,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 					return err
 				}
 				offline := &export.OfflineExporter{Ledger: ledger, Currency: currency, MemberNames: listMemberNames(directory.Cluster)}
-				if arguments[0] == "payments" {
-					offline.Opener, err = newOfflineKeyring(command.Context(), directory, replica, (*audit.Replica).VerifyAfterGaps)
-				}
-				if err != nil {
-					return err
-				}
+				offline.Opener = newOfflineKeyring(command.Context(), directory, replica, verifyDuringAudit)
 				offline.Replica = *replica
 				if arguments[0] == "settings" {
 					return offline.WriteSettings(command.Context(), command.OutOrStdout())
@@ -116,7 +111,7 @@ Text that a spreadsheet would read as a formula gets a leading apostrophe.`,
 				reader := query.NewReplicaReader(connection.GetEpochs(), connection.Query, protocol.MemberID(directory.Self.ID))
 				exporter = &export.Exporter{
 					Reader: reader, Currency: currency, MemberNames: listMemberNames(directory.Cluster), Timeout: timeout,
-					Opener:       newOnlineKeyring(command.Context(), directory, reader.Reader, timeout),
+					Opener:       envelope.NewKeyring(newOnlineKeyringConfig(command.Context(), directory, connection, reader.Reader, timeout)),
 					OrderBarrier: func(ctx context.Context) (protocol.Sequence, error) { return orderBarrier(ctx, connection) },
 				}
 			}

@@ -88,7 +88,7 @@ func TestRotationReplacesALostGatewayKey(t *testing.T) {
 	backupPath := filepath.Join(t.TempDir(), config.GatewayKeyFileName)
 	require.NoError(t, os.Rename(c.getPath(1, config.GatewayKeyFileName), backupPath))
 	c.runCommand(1, "keys rotate --without-handover")
-	require.Equal(t, strings.Contains(c.restartAndExport(1), privateTexts[0]), false)
+	requireContains(t, c.restartAndExport(1), ",unreadable\n")
 	c.runCommand(1, "keys rotate")
 	c.runCommand(1, "keys hand-over "+backupPath)
 	requireContains(t, c.runCommand(1, "export payments"), privateTexts...)

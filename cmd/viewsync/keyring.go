@@ -2,73 +2,110 @@ package main
 
 import (
 	"context"
-	"slices"
+	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/tools/audit"
-	"mirova.example/viewsync/payment"
 )
 
-func newKeyring(directory *config.Directory, keys *envelope.ClusterDirectory, queryLedger func([]byte) ([]byte, error)) *envelope.Keyring {
-	return envelope.NewKeyring(envelope.Config{
+func newKeyringConfig(directory *config.Directory, keys *envelope.ClusterDirectory) envelope.Config {
+	return envelope.Config{
 		ClusterID: keys.GetEpochs().Latest().ClusterID, Member: protocol.MemberID(directory.Self.ID),
-		Keys: keys, FindPrivateKey: directory.LoadKey, QueryLedger: queryLedger,
-	})
+		Keys: keys, FindPrivateKey: directory.LoadGatewayKey,
+	}
 }
 
-// newOnlineKeyring returns the keyring of directory, whose earlier keys come from a running replica.
-func newOnlineKeyring(ctx context.Context, directory *config.Directory, reader *query.Reader, timeout time.Duration) *envelope.Keyring {
-	return newKeyring(directory, envelope.NewParticipantCache(reader).NewDirectory(), func(query []byte) ([]byte, error) {
+// newOnlineKeyringConfig describes the keyring of directory, whose earlier keys come from the running replicas of reader.
+// connection orders the read that proves a key missing.
+func newOnlineKeyringConfig(ctx context.Context, directory *config.Directory, connection *client.Client, reader *query.Reader, timeout time.Duration) envelope.Config {
+	keyringConfig := newKeyringConfig(directory, envelope.NewParticipantCache(reader).NewDirectory())
+	keyringConfig.QueryLedger = func(query []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		response, _, err := reader.QueryApplication(ctx, query)
-		return response, err
-	})
+		return reader.QueryAgreedAnswer(ctx, query)
+	}
+	keyringConfig.OrderBarrier = func() error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		sequence, err := orderBarrier(ctx, connection)
+		reader.RaiseMinimumSequence(sequence)
+		return err
+	}
+	return keyringConfig
 }
 
 type verifyFunc = func(*audit.Replica, context.Context, application.Application) (*audit.Report, error)
 
+// auditedKeys holds the public keys that an audit has reached.
+type auditedKeys struct {
+	epochs       atomic.Pointer[protocol.Epochs]
+	participants atomic.Pointer[protocol.Participants]
+}
+
+func watchAuditedKeys(directory *config.Directory, replica *audit.Replica) *auditedKeys {
+	keys := &auditedKeys{}
+	keys.epochs.Store(directory.Cluster.GetEpochs())
+	replica.OnEpochs = keys.epochs.Store
+	replica.OnParticipants = keys.participants.Store
+	return keys
+}
+
+// lockedStore is a store whose lock this process already holds.
+type lockedStore struct{ storage.FileSystem }
+
+func (lockedStore) Lock() (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// verifyDuringAudit is the verifyFunc of a keyring that is used while another audit of replica holds the lock.
+func verifyDuringAudit(replica *audit.Replica, ctx context.Context, ledger application.Application) (*audit.Report, error) { //nolint:revive // The type is that of a method expression.
+	nested := *replica
+	nested.Store = lockedStore{replica.Store}
+	return nested.VerifyAfterGaps(ctx, ledger)
+}
+
 // newOfflineKeyring returns the keyring for the audit of a stopped replica, and sets replica.OnEpochs and OnParticipants.
-// A key is handed over after its payments, so a retired key costs an audit of its own.
-func newOfflineKeyring(ctx context.Context, directory *config.Directory, replica *audit.Replica, verify verifyFunc) (*envelope.Keyring, error) {
-	var epochs atomic.Pointer[protocol.Epochs]
-	epochs.Store(directory.Cluster.GetEpochs())
-	var participants atomic.Pointer[protocol.Participants]
-	replica.OnEpochs, replica.OnParticipants = epochs.Store, participants.Store
-	keys := &envelope.ClusterDirectory{
-		EpochDirectory: envelope.EpochDirectory{GetEpochs: epochs.Load},
+// A key is handed over after its payments, so the first envelope that may need a handover costs an audit of its own.
+func newOfflineKeyring(ctx context.Context, directory *config.Directory, replica *audit.Replica, verify verifyFunc) *envelope.Keyring {
+	var reached atomic.Pointer[auditedKeys]
+	reached.Store(watchAuditedKeys(directory, replica))
+	auditLedger := sync.OnceValues(func() (application.Querier, error) {
+		ledger, err := ledgerconfig.NewLedger(directory)
+		if err != nil {
+			return nil, err
+		}
+		second := *replica
+		second.OnExecuted = func(*protocol.FullBlock, protocol.BlockResults) error { return nil } // OnParticipants needs it.
+		final := watchAuditedKeys(directory, &second)
+		if _, err := verify(&second, ctx, ledger); err != nil {
+			return nil, err
+		}
+		reached.Store(final)
+		return ledger, nil
+	})
+	keyringConfig := newKeyringConfig(directory, &envelope.ClusterDirectory{
+		EpochDirectory: envelope.EpochDirectory{GetEpochs: func() *protocol.Epochs { return reached.Load().epochs.Load() }},
 		FindParticipant: func(index, generation int) (*protocol.Participant, error) {
-			if entries := participants.Load().ListEntries(); index < len(entries) && generation < len(entries[index].Generations) {
+			if entries := reached.Load().participants.Load().ListEntries(); index < len(entries) && generation < len(entries[index].Generations) {
 				return entries[index], nil
 			}
 			return nil, nil
 		},
-	}
-	if !mayNeedHandovers(directory) {
-		return newKeyring(directory, keys, func([]byte) ([]byte, error) { return payment.EncodeHandovers(nil), nil }), nil
-	}
-	audited, err := ledgerconfig.NewLedger(directory)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := verify(new(*replica), ctx, audited); err != nil {
-		return nil, err
-	}
-	return newKeyring(directory, keys, func(query []byte) ([]byte, error) {
-		return audited.Query(application.Context{Member: directory.Self.ID}, query)
-	}), nil
-}
-
-func mayNeedHandovers(directory *config.Directory) bool {
-	committee := directory.Cluster.GetEpochs().Latest()
-	return committee.Version >= payment.CompactVersion && slices.ContainsFunc(committee.ClientKeys, func(key protocol.ClientKey) bool {
-		return key.IsRetired && (int(key.Member) == directory.Self.ID || !committee.IsActive(key.Member))
 	})
+	keyringConfig.QueryLedger = func(query []byte) ([]byte, error) {
+		ledger, err := auditLedger()
+		if err != nil {
+			return nil, err
+		}
+		return ledger.Query(application.Context{Member: directory.Self.ID}, query)
+	}
+	return envelope.NewKeyring(keyringConfig)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/envelope"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 func newKeysCommand() *cobra.Command {
@@ -34,6 +36,9 @@ A gateway with another directory stops paying until it has the new gateway.key; 
 		if err := run.callCluster(run.RotateKeys); err != nil {
 			return err
 		}
+		if err := run.waitForGateways(); err != nil {
+			return err
+		}
 		fmt.Fprintf(run.output, "Member %d has new keys in epoch %d. Earlier backups hold retired keys: back up everything in %s except data/ now.\n",
 			run.GetID(), run.GetEpochs().Latest().Epoch, run.path)
 		return nil
@@ -57,6 +62,17 @@ encrypted under the current one. "keys rotate" does this by itself; a vote on ke
 		if err != nil {
 			return err
 		}
-		return run.callCluster(func(ctx context.Context) error { return run.HandOverKey(ctx, earlier) })
+		if err := run.callCluster(func(ctx context.Context) error { return run.HandOverKey(ctx, earlier) }); err != nil {
+			return err
+		}
+		return run.waitForGateways()
 	})
+}
+
+// waitForGateways returns once no gateway relies on what it knew of the member's keys before the call.
+func (r *memberRun) waitForGateways() error {
+	if !r.HasEnvelopes() {
+		return nil
+	}
+	return wait.Sleep(r.command.Context(), envelope.PropagationTime)
 }

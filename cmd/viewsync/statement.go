@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/internal/payments/statement"
@@ -82,11 +83,7 @@ func writeAuditedStatement(command *cobra.Command, directory *config.Directory, 
 	if isArchiveOnly {
 		source.Verify = (*audit.Replica).VerifyArchive
 	}
-	keyring, err := newOfflineKeyring(command.Context(), directory, replica, source.Verify)
-	if err != nil {
-		return err
-	}
-	request.Opener = keyring
+	request.Opener = newOfflineKeyring(command.Context(), directory, replica, source.Verify)
 	source.Replica = *replica
 	return source.WriteStatement(command.Context(), command.OutOrStdout(), request)
 }
@@ -112,7 +109,9 @@ func writeReplicaStatement(ctx context.Context, output io.Writer, directory *con
 	if err != nil {
 		return err
 	}
-	request.Opener = newOnlineKeyring(ctx, directory, reader, timeout)
+	keyringConfig := newOnlineKeyringConfig(ctx, directory, connection, reader, timeout)
+	keyringConfig.OpensOnlyOwnPayments = true
+	request.Opener = envelope.NewKeyring(keyringConfig)
 	source := statement.Source{Reader: reader, Index: statement.NewIndex(directory), Timeout: timeout}
 	return source.WriteStatement(ctx, output, request, head)
 }

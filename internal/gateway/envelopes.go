@@ -2,45 +2,64 @@ package gateway
 
 import (
 	"context"
+	"crypto/ed25519"
 	"time"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
 
-const (
-	// handoverTimeout bounds a query for the member's earlier keys.
-	handoverTimeout = 5 * time.Second
-	// participantIdleTimeout is sealing.Config.IdleTimeout of a participant.
-	participantIdleTimeout = time.Minute
-)
+// handoverTimeout bounds a query for the member's earlier keys.
+const handoverTimeout = 5 * time.Second
 
 // createSealer sets keyring and sealer.
 func (g *Gateway) createSealer(hasRealisticAccounts bool) {
 	participants := envelope.NewParticipantCache(g.reader)
 	g.keyring = envelope.NewKeyring(envelope.Config{
 		ClusterID: g.reader.GetEpochs().Latest().ClusterID, Member: g.member,
-		Keys: participants.NewDirectory(), FindPrivateKey: g.directory.LoadKey,
+		Keys: participants.NewDirectory(), FindPrivateKey: g.findGatewayKey, OpensOnlyOwnPayments: g.reader.IsParticipant(),
 		QueryLedger: func(query []byte) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 			defer cancel()
 			return g.reader.QueryAgreedAnswer(ctx, query)
 		},
+		OrderBarrier: func() error {
+			ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+			defer cancel()
+			_, sequence, err := g.orderVersionRead(ctx)
+			g.reader.RaiseMinimumSequence(sequence)
+			return err
+		},
 	})
 	cluster := g.directory.Cluster
-	config := sealing.Config{
-		Member: g.member, Keyring: g.keyring, InvalidateKeys: participants.InvalidateKeys, Ledger: g.reader, OrderVersionRead: g.orderVersionRead,
+	sealerConfig := sealing.Config{
+		Member: g.member, Keyring: g.keyring, ConfirmKeys: participants.ConfirmKeys, Ledger: g.reader,
+		OrderVersionRead: g.orderVersionRead, ReadClock: wallclock.ReadBootClock,
 		Generator: payment.AccountGenerator{MemberCount: cluster.CountGenesisMembers(), IsRealistic: hasRealisticAccounts},
 	}
 	if !cluster.Genesis.HasFile() {
-		config.GeneratedCount = int(cluster.Genesis.AccountCount)
+		sealerConfig.GeneratedCount = int(cluster.Genesis.AccountCount)
 	}
-	if g.reader.IsParticipant() {
-		config.IdleTimeout = participantIdleTimeout
+	g.sealer = sealing.New(sealerConfig)
+}
+
+// findGatewayKey needs no file for the key with which the gateway signs.
+func (g *Gateway) findGatewayKey(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error) {
+	if key := g.client.GetPrivateKey(); config.GetPublicKey(key) == publicKey {
+		return key, nil
 	}
-	g.sealer = sealing.New(config)
+	return g.directory.LoadGatewayKey(publicKey)
+}
+
+// recordOpener is the dispatch.Opener of the outbox, whose records reach a gateway without passing through its reader.
+type recordOpener struct {
+	*envelope.Keyring
+	*query.Reader
 }
 
 // orderVersionRead returns the version 0 before protocol version 4, which lacks the instruction.

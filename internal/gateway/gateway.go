@@ -151,7 +151,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		Directory: directory.GetAuditLogPath(), MaxSize: int64(directory.Settings.Gateway.AuditLogMiB) << 20, IsSynchronous: directory.Settings.Gateway.AuditLogSync,
 	}, g.health)
 	g.elector = election.New(election.Config{
-		Sealer: g.sealer, Opener: g.keyring, Audit: auditLog,
+		Sealer: g.sealer, Opener: recordOpener{g.keyring, g.reader}, Audit: auditLog,
 		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
 		OutboxOptions: []outgoingindex.Option{
@@ -209,7 +209,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.checkpoints.Run(ctx) },
 		func() { g.maintainStatementIndex(ctx) },
 		func() { g.watchOrdering(ctx) },
-		func() { g.sealer.WatchOwners(ctx) },
+		func() { g.sealer.RenewOwners(ctx) },
 		func() { g.keepKeysHandedOver(ctx, newWarning("gateway_handover_failing", time.Minute)) },
 	}
 }

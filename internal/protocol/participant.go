@@ -113,6 +113,8 @@ type Participants struct {
 	// indexByKey maps every key of any generation to its index in entries. Successors share it and only add to it, so
 	// it may also hold the keys of a later list.
 	indexByKey *sync.Map
+	// generationCount is the sum of the lengths of Participant.Generations.
+	generationCount uint64
 }
 
 // Code implements Codable.
@@ -122,7 +124,9 @@ func (p *Participants) Code(c *Codec) {
 		return
 	}
 	p.indexByKey = new(sync.Map)
+	p.generationCount = 0
 	for index, entry := range p.entries {
+		p.generationCount += uint64(len(entry.Generations))
 		for generation := range entry.Generations {
 			p.indexKeys(index, &entry.Generations[generation])
 		}
@@ -143,9 +147,18 @@ func (p *Participants) ListEntries() []*Participant {
 	return p.entries
 }
 
+// CountGenerations returns the number of sets of keys that all participants have had. It grows whenever one gains keys.
+func (p *Participants) CountGenerations() uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.generationCount
+}
+
 // WithApplicants returns the successor that also has applicants. A list has at most one successor.
 func (p *Participants) WithApplicants(applicants []Applicant) *Participants {
 	next := &Participants{entries: slices.Clone(p.ListEntries()), indexByKey: new(sync.Map)}
+	next.generationCount = p.CountGenerations() + uint64(len(applicants))
 	if p != nil {
 		next.indexByKey = p.indexByKey
 	}
@@ -159,6 +172,7 @@ func (p *Participants) WithApplicants(applicants []Applicant) *Participants {
 // WithEntry returns the successor that has entry at index.
 func (p *Participants) WithEntry(index int, entry *Participant) *Participants {
 	next := &Participants{entries: slices.Clone(p.entries), indexByKey: p.indexByKey}
+	next.generationCount = p.generationCount + uint64(len(entry.Generations)-len(p.entries[index].Generations))
 	next.entries[index] = entry
 	next.indexKeys(index, entry.GetLatestKeys())
 	return next

@@ -47,18 +47,28 @@ type ParticipantPage struct {
 	// CallerKey is the number of the key that asked.
 	CallerKey protocol.KeyID
 	Entries   []*protocol.Participant
+	// GenerationCount is protocol.Participants.CountGenerations. It is 0, and is not encoded, if the request has no Payload or
+	// the replica runs v0.5.0.
+	GenerationCount uint64
 }
 
 // Code implements protocol.Codable.
 func (p *ParticipantPage) Code(c *protocol.Codec) {
 	protocol.Uint16(c, &p.CallerKey)
 	protocol.PointerList(c, &p.Entries, protocol.MaxParticipants)
+	if p.GenerationCount != 0 || c.HasInput() {
+		protocol.Uint64(c, &p.GenerationCount)
+		if p.GenerationCount == 0 {
+			c.Fail("the page encodes a GenerationCount of 0, expected it to be omitted")
+		}
+	}
 }
 
 // ReadParticipants returns up to count participants from index first on, and at least one unless there is none. f+1
-// replicas agree on the page. It reflects GetConfirmedSequence and RaiseMinimumSequence, and may otherwise be stale.
+// replicas agree on the page. It reflects GetRequiredSequence, and may otherwise be stale.
 func (r *Reader) ReadParticipants(ctx context.Context, first, count int) (*ParticipantPage, error) {
-	answer, err := r.fetchStableAnswer(ctx, Request{Kind: KindParticipants, First: r.GetConfirmedSequence(), Index: uint32(first), Listing: uint64(count)})
+	request := Request{Kind: KindParticipants, First: r.GetRequiredSequence(), Index: uint32(first), Listing: uint64(count), Payload: []byte{1}}
+	answer, err := r.fetchStableAnswer(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("read the participants: %w", err)
 	}
@@ -68,24 +78,34 @@ func (r *Reader) ReadParticipants(ctx context.Context, first, count int) (*Parti
 
 // ListParticipants returns every participant, past and present, in order of admission.
 func (r *Reader) ListParticipants(ctx context.Context) ([]*protocol.Participant, error) {
-	return r.ListParticipantRange(ctx, 0, protocol.MaxParticipants)
+	page, err := r.ReadParticipantRange(ctx, 0, protocol.MaxParticipants)
+	return page.Entries, err
 }
 
-// ListParticipantRange returns those of the count participants from index first on that exist.
-func (r *Reader) ListParticipantRange(ctx context.Context, first, count int) (participants []*protocol.Participant, _ error) {
-	for len(participants) < count && r.GetEpochs().Latest().Version >= protocol.Version5 {
-		page, err := r.ReadParticipants(ctx, first+len(participants), count-len(participants))
-		if err != nil || len(page.Entries) == 0 {
-			return participants, err
+// ReadParticipantRange joins the pages with those of the count participants from index first on that exist. The result is
+// never nil, and has the lowest GenerationCount of those pages.
+func (r *Reader) ReadParticipantRange(ctx context.Context, first, count int) (*ParticipantPage, error) {
+	joined := &ParticipantPage{}
+	for len(joined.Entries) < count && r.GetEpochs().Latest().Version >= protocol.Version5 {
+		page, err := r.ReadParticipants(ctx, first+len(joined.Entries), count-len(joined.Entries))
+		if err != nil {
+			return joined, err
 		}
-		participants = append(participants, page.Entries...)
+		if len(joined.Entries) == 0 || page.GenerationCount < joined.GenerationCount {
+			joined.GenerationCount = page.GenerationCount
+		}
+		if len(page.Entries) == 0 {
+			break
+		}
+		joined.Entries = append(joined.Entries, page.Entries...)
 	}
-	return participants, nil
+	return joined, nil
 }
 
-// GetConfirmedSequence returns the last block whose results f+1 replicas have confirmed to the reader.
-func (r *Reader) GetConfirmedSequence() protocol.Sequence {
-	return protocol.Sequence(r.confirmedSequence.Load())
+// GetRequiredSequence returns the last block whose results f+1 replicas have confirmed to the reader, or the highest argument of
+// RaiseMinimumSequence if that is later.
+func (r *Reader) GetRequiredSequence() protocol.Sequence {
+	return protocol.Sequence(max(r.confirmedSequence.Load(), r.minimumSequence.Load()))
 }
 
 // IsParticipant reports whether the reader's member has no replica. It then cannot read blocks, and ReadEntries

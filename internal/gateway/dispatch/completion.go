@@ -139,6 +139,7 @@ func (c *completer) applyReply(request *sentRequest) (decided []*operation, _ er
 		}
 	}
 	c.latestSequence.Store(reply.Sequence)
+	c.config.Sealer.ObserveExecution(request.sendTime, protocol.Sequence(reply.Sequence))
 	c.sampleBlockTime(reply.Time, request.operations)
 	return nil, nil
 }

@@ -34,7 +34,7 @@ func takeRepliedRequest(term *Term, reasons ...payment.Reason) *sentRequest {
 	for _, reason := range reasons {
 		reply.Results = append(reply.Results, payment.AppendResult(nil, payment.Result{Reason: reason}))
 	}
-	return &sentRequest{repliedCall{reply: reply}, operations, (&dispatcher{Term: term}).listInstructions(operations)}
+	return &sentRequest{repliedCall{reply: reply}, operations, (&dispatcher{Term: term}).listInstructions(operations), 0}
 }
 
 // The dispatcher may be in a slow read at that time, so the completer cannot leave the end of the term to Run.

@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
 
@@ -36,6 +37,8 @@ type sentRequest struct {
 	operations []*operation
 	// instructions holds what was signed for each of operations.
 	instructions [][]byte
+	// sendTime is a result of wallclock.ReadBootClock from before the request was sent.
+	sendTime time.Duration
 }
 
 // dispatcher moves the operations of one term from its queue through its session to the completer.
@@ -146,9 +149,10 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	if d.lifetime.Err() != nil {
 		return false, context.Cause(d.lifetime)
 	}
+	sendTime := wallclock.ReadBootClock()
 	calls, err := d.session.Load().TrySendAll(requests)
 	for index, call := range calls {
-		d.sent <- &sentRequest{call, groups[index], requests[index]}
+		d.sent <- &sentRequest{call, groups[index], requests[index], sendTime}
 	}
 	return hasPartial, err
 }

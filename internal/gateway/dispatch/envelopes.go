@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/sealing"
@@ -21,6 +22,15 @@ type Sealer interface {
 	SealTransfers(ctx context.Context, transfers []sealing.Transfer) error
 	// InvalidateOwners follows a result of payment.ReasonWrongEnvelopeKey in the block at sequence.
 	InvalidateOwners(sequence protocol.Sequence)
+	// ObserveExecution takes each request that has executed, with a result of wallclock.ReadBootClock from before it was sent.
+	ObserveExecution(sendTime time.Duration, sequence protocol.Sequence)
+}
+
+// Opener opens the envelopes of the outbox's records. It is safe for concurrent use.
+type Opener interface {
+	payment.Opener
+	// RaiseMinimumSequence makes OpenEnvelope know every key that the saved block at sequence can name.
+	RaiseMinimumSequence(sequence protocol.Sequence)
 }
 
 // sealOperations sets sealed of each transfer that may execute.
@@ -66,6 +76,7 @@ func (m *ReadMonitor) openRecord(record *outgoingindex.Record) (*outgoingindex.R
 	if record == nil {
 		return nil, nil
 	}
+	m.opener.RaiseMinimumSequence(record.Sequence)
 	opened := *record
 	opened.MayOmitDetails = m.GenesisVersion < payment.CompactVersion
 	var err error

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/gateway/sealing"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -50,3 +52,5 @@ func TestStaleIndependentRowIsNotQueued(t *testing.T) {
 type version4Sealer struct{ Sealer }
 
 func (version4Sealer) SealTransfers(context.Context, []sealing.Transfer) error { return nil }
+
+func (version4Sealer) ObserveExecution(time.Duration, protocol.Sequence) {}

@@ -45,7 +45,7 @@ type ReadMonitor struct {
 	GenesisVersion protocol.Version
 
 	slots  *semaphore.Weighted
-	opener payment.Opener
+	opener Opener
 
 	mutex sync.Mutex
 	// startTimes holds the time.Time of each read in progress, the oldest first.
@@ -53,7 +53,7 @@ type ReadMonitor struct {
 }
 
 // NewReadMonitor returns a monitor for all terms of one gateway.
-func NewReadMonitor(opener payment.Opener) *ReadMonitor {
+func NewReadMonitor(opener Opener) *ReadMonitor {
 	return &ReadMonitor{slots: semaphore.NewWeighted(maxDetachedReads), opener: opener}
 }
 

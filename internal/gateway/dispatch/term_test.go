@@ -38,7 +38,7 @@ func startTerm(t *testing.T, settled []Row, options ...outgoingindex.Option) *Te
 		})
 	}
 	require.NoError(t, outbox.Commit(records, outgoingindex.Progress{}))
-	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor(payment.NoKeys{}), Sealer: version4Sealer{}, GetVersion: func() protocol.Version { return protocol.Version4 }})
+	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor(keylessOpener{}), Sealer: version4Sealer{}, GetVersion: func() protocol.Version { return protocol.Version4 }})
 	term.Start(&reconcile.State{Sequence: 1}, Floor{})
 	return term
 }
@@ -52,3 +52,7 @@ func addRows(t *testing.T, q *queue, rows []Row) ([]*operation, *group) {
 	require.Equal(t, blocker, nil)
 	return operations, added
 }
+
+type keylessOpener struct{ payment.NoKeys }
+
+func (keylessOpener) RaiseMinimumSequence(protocol.Sequence) {}

@@ -38,7 +38,7 @@ var errPayerLacksRecords = errors.New("the paying gateway is of release v0.4.0, 
 // Config connects an Elector to the cluster, to its outbox and to the member's other gateways.
 type Config struct {
 	Sealer dispatch.Sealer
-	Opener payment.Opener
+	Opener dispatch.Opener
 	Audit  *audit.Log
 	// Client signs with the gateway key, which all gateways of a member share.
 	Client *client.Client

@@ -17,7 +17,6 @@ import (
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
-	"mirova.example/viewsync/payment"
 )
 
 const (
@@ -27,7 +26,7 @@ const (
 
 // newPayerHandler serves probes, and echoes each forwarded request after onForwarded, which may be nil.
 func newPayerHandler(t *testing.T, onForwarded func(*http.Request)) http.HandlerFunc {
-	term := dispatch.NewTerm(t.Context(), dispatch.Config{Reads: dispatch.NewReadMonitor(payment.NoKeys{})})
+	term := dispatch.NewTerm(t.Context(), dispatch.Config{Reads: dispatch.NewReadMonitor(nil)})
 	paying := &Elector{term: &ownTerm{Term: term, credential: testCredential}}
 	return func(writer http.ResponseWriter, request *http.Request) {
 		standby := paying.AuthenticateStandby(writer, request)

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"mirova.example/viewsync/internal/gateway/audit"
-	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -53,7 +53,7 @@ func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseW
 	}
 	s.Sealer.InvalidateOwners(position.Sequence)
 	// If a vote has moved the code, a gateway that has not polled yet encrypts for the previous owner.
-	_ = wait.Sleep(ctx, sealing.PropagationTime) // The mapping is in force also if the request's timeout is shorter.
+	_ = wait.Sleep(ctx, envelope.PropagationTime) // The mapping is in force also if the request's timeout is shorter.
 	writeBody(writer, http.StatusOK, &api.BankCode{Code: code, SettlementAccount: payment.NormalizeAccountID(body.SettlementAccount), Position: position})
 	return nil
 }

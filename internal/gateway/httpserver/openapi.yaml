@@ -1300,7 +1300,7 @@ components:
         envelope:
           type: string
           enum: [sealed, unreadable]
-          description: "Why the reference and the details are absent: this member has no key for them, or the payer encrypted them wrongly."
+          description: "Why the reference and the details are absent: sealed if the payment is another member's, and unreadable if this member lacks its own key or the payer encrypted them wrongly."
         id: {$ref: "#/components/schemas/PaymentID"}
         debtor: {type: string, description: An account ID. It is empty in a funding.}
         creditor: {type: string, description: An account ID. It is empty in a defunding.}

@@ -4,63 +4,52 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
-	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
-const (
-	// pollInterval bounds how long envelopes go to the previous owner of a bank code that a vote has moved.
-	pollInterval = time.Second
-	pollTimeout  = 5 * time.Second
-	// PropagationTime is the time after which every gateway that reaches f+1 replicas knows of a change to a bank code.
-	PropagationTime = 2 * pollInterval
-)
-
-// ownerSlot holds the ownerTable between two calls of InvalidateOwners.
-type ownerSlot struct {
-	// loading is held during the load of the first table.
-	loading *semaphore.Weighted
-	table   atomic.Pointer[ownerTable]
-}
-
-func newOwnerSlot() *ownerSlot { return &ownerSlot{loading: semaphore.NewWeighted(1)} }
-
-// getOwners waits for the replicas only if there is no table.
-func (s *Sealer) getOwners(ctx context.Context) (*ownerTable, error) {
-	if s.config.IdleTimeout > 0 {
-		s.isUsed.Store(true)
-	}
-	slot := s.owners.Load()
-	if table := slot.table.Load(); table != nil {
-		return table, nil
-	}
-	if err := slot.loading.Acquire(ctx, 1); err != nil {
+// loadOwners reads the owners and keys as of the latest barrier, unless they are confirmed since earliestTime. That barrier
+// must not precede earliestTime.
+func (s *Sealer) loadOwners(ctx context.Context, earliestTime time.Duration) (*confirmedOwners, error) {
+	if err := s.loading.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer slot.loading.Release(1)
-	if table := slot.table.Load(); table != nil {
-		return table, nil
+	defer s.loading.Release(1)
+	known := s.owners.Load()
+	if s.isConfirmedSince(known, earliestTime) {
+		return known, nil
 	}
-	return s.loadOwners(ctx, slot)
+	loaded := &confirmedOwners{barrier: s.getBarrier()}
+	if known != nil && !s.isInvalidated(known) {
+		loaded.table = known.table
+	}
+	s.config.Ledger.RaiseMinimumSequence(loaded.barrier.sequence)
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.Go(func() error { return s.config.ConfirmKeys(ctx) })
+	// The reader also learns of every epoch up to the barrier from this query, and so of the keys of members with a replica.
+	reads.Go(func() (err error) {
+		loaded.table, err = s.readTable(ctx, loaded.table)
+		return err
+	})
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	s.owners.Store(loaded)
+	return loaded, nil
 }
 
-func (s *Sealer) loadOwners(ctx context.Context, slot *ownerSlot) (*ownerTable, error) {
-	table := slot.table.Load()
+// readTable returns known, which may be nil, if the listing of bank codes has not changed.
+func (s *Sealer) readTable(ctx context.Context, known *ownerTable) (*ownerTable, error) {
 	query := payment.AppendQueryBankCodes(nil, 0)
-	if table != nil {
-		query = payment.AppendQueryBankCodes(nil, table.revision)
+	if known != nil {
+		query = payment.AppendQueryBankCodes(nil, known.revision)
 	}
 	response, err := s.config.Ledger.QueryAgreedAnswer(ctx, query)
-	// A faulty replica may have caused the load, and must not cost the cached accounts.
-	if table != nil && bytes.Equal(response, query) {
-		return table, nil
+	if known != nil && bytes.Equal(response, query) {
+		return known, nil
 	}
 	var listing *payment.BankCodeListing
 	if err == nil {
@@ -69,9 +58,7 @@ func (s *Sealer) loadOwners(ctx context.Context, slot *ownerSlot) (*ownerTable, 
 	if err != nil {
 		return nil, fmt.Errorf("read the owners of bank codes: %w", err)
 	}
-	table = newOwnerTable(listing)
-	slot.table.Store(table)
-	return table, nil
+	return newOwnerTable(listing), nil
 }
 
 // queryOwners returns the owner of each of accounts, or payment.NoMember.
@@ -85,46 +72,4 @@ func (s *Sealer) queryOwners(ctx context.Context, accounts []string) ([]int32, e
 		return nil, fmt.Errorf("the ledger has listed %d owners, expected %d", len(owners), len(accounts))
 	}
 	return owners, nil
-}
-
-// InvalidateOwners makes later envelopes go to the owners as of the block at sequence or a later one.
-func (s *Sealer) InvalidateOwners(sequence protocol.Sequence) {
-	s.config.Ledger.RaiseMinimumSequence(sequence)
-	s.owners.Store(newOwnerSlot())
-	if s.config.InvalidateKeys != nil {
-		s.config.InvalidateKeys()
-	}
-}
-
-// WatchOwners keeps the owners of bank codes current until ctx ends. The ledger would refuse an envelope for a previous
-// owner, but that member could read it.
-func (s *Sealer) WatchOwners(ctx context.Context) {
-	for useTime := (time.Time{}); ctx.Err() == nil; _ = wait.Sleep(ctx, pollInterval) {
-		if s.isUsed.Swap(false) {
-			useTime = time.Now()
-		}
-		if s.config.IdleTimeout > 0 && time.Since(useTime) > s.config.IdleTimeout {
-			s.owners.Store(newOwnerSlot())
-		} else if s.knowsActivation() {
-			_ = s.refreshOwners(ctx) // SealTransfers reports a table that is missing.
-		}
-	}
-}
-
-func (s *Sealer) refreshOwners(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	slot := s.owners.Load()
-	table := slot.table.Load()
-	if table == nil {
-		_, err := s.getOwners(ctx)
-		return err
-	}
-	query := payment.AppendQueryBankCodes(nil, table.revision)
-	// f+1 replicas cannot all hide a change.
-	responses, err := s.config.Ledger.CollectApplicationAnswers(ctx, query)
-	if slices.ContainsFunc(responses, func(response []byte) bool { return !bytes.Equal(response, query) }) {
-		_, err = s.loadOwners(ctx, slot)
-	}
-	return err
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
@@ -17,7 +19,6 @@ import (
 // Ledger is the part of a query.Reader that a Sealer needs.
 type Ledger interface {
 	GetEpochs() *protocol.Epochs
-	CollectApplicationAnswers(ctx context.Context, query []byte) ([][]byte, error)
 	QueryAgreedAnswer(ctx context.Context, query []byte) ([]byte, error)
 	RaiseMinimumSequence(sequence protocol.Sequence)
 }
@@ -26,13 +27,13 @@ type Ledger interface {
 type Config struct {
 	Member  protocol.MemberID
 	Keyring *envelope.Keyring
-	// InvalidateKeys, if set, makes Keyring read the keys of participants again.
-	InvalidateKeys func()
-	Ledger         Ledger
+	// ConfirmKeys makes the latest keys of participants in Keyring reflect the calls of Ledger.RaiseMinimumSequence.
+	ConfirmKeys func(context.Context) error
+	Ledger      Ledger
 	// OrderVersionRead executes payment.AppendReadVersion, and returns its result and its block.
 	OrderVersionRead func(context.Context) (protocol.Version, protocol.Sequence, error)
-	// IdleTimeout, if positive, is the time without a transfer after which WatchOwners drops the owners instead of polling.
-	IdleTimeout time.Duration
+	// ReadClock returns the time since an arbitrary instant. It keeps running while the machine is suspended.
+	ReadClock func() time.Duration
 	// Generator has created the first GeneratedCount accounts.
 	Generator      payment.AccountGenerator
 	GeneratedCount int
@@ -41,19 +42,25 @@ type Config struct {
 // Sealer is safe for concurrent use.
 type Sealer struct {
 	config Config
-	// owners is replaced by InvalidateOwners, so that a load in progress cannot restore stale owners.
-	owners atomic.Pointer[ownerSlot]
-	// isUsed is set by each use of the owners, and cleared by WatchOwners.
-	isUsed atomic.Bool
+	// owners is nil before the first load.
+	owners atomic.Pointer[confirmedOwners]
+	// loading is held during a load of owners.
+	loading *semaphore.Weighted
+	// renewals wakes RenewOwners.
+	renewals chan struct{}
 	// hasReadActivation means that an ordered read has returned payment.CompactVersion or a later one.
 	hasReadActivation atomic.Bool
+
+	// mutex guards the remaining fields.
+	mutex         sync.Mutex
+	latestBarrier barrier
+	// invalidationSequence is the highest argument of InvalidateOwners.
+	invalidationSequence protocol.Sequence
 }
 
 // New returns a sealer that knows no owner yet.
 func New(config Config) *Sealer {
-	s := &Sealer{config: config}
-	s.owners.Store(newOwnerSlot())
-	return s
+	return &Sealer{config: config, loading: semaphore.NewWeighted(1), renewals: make(chan struct{}, 1), latestBarrier: barrier{time: beforeAnyTime}}
 }
 
 var instructionPool = sync.Pool{New: func() any { return new(payment.Instruction) }}
@@ -66,7 +73,8 @@ type Transfer struct {
 }
 
 // SealTransfers replaces Data of each of transfers, which have no envelope, unless the cluster has not reached
-// payment.CompactVersion. It waits for the replicas if it does not know the owner of an account.
+// payment.CompactVersion. It waits for the replicas if it does not know the owner of an account, and if an envelope
+// needs keys and owners that it has not confirmed within envelope.PropagationTime.
 func (s *Sealer) SealTransfers(ctx context.Context, transfers []Transfer) error {
 	const typicalGrowth = 48
 	size := 0
@@ -77,20 +85,24 @@ func (s *Sealer) SealTransfers(ctx context.Context, transfers []Transfer) error 
 	}
 	run := sealingRun{Sealer: s, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
 	defer instructionPool.Put(run.instruction)
-	var err error
-	if s.knowsActivation() {
-		run.table, err = s.getOwners(ctx)
-		if err != nil {
-			return err
-		}
+	callTime := s.config.ReadClock()
+	earliestTime := callTime - envelope.PropagationTime
+	known, err := s.getKnownOwners(ctx)
+	if known != nil {
+		run.table = known.table
+		run.isTableFresh = s.isConfirmedSince(known, earliestTime)
 		unsealed, err = run.sealForKnownOwners(unsealed)
 	}
-	if err == nil && (run.table == nil || run.hasUndecidedAccount) {
-		run.table, err = s.loadCurrentOwners(ctx)
+	run.isTableCurrent = known == nil || run.hasUndecidedAccount
+	if run.isTableCurrent {
+		earliestTime = callTime
+	}
+	if err == nil && (run.isTableCurrent || !run.isTableFresh && len(unsealed) > 0) {
+		run.table, err = s.confirmOwners(ctx, earliestTime)
 		if run.table == nil {
 			return err
 		}
-		run.isTableCurrent = true
+		run.isTableFresh = true
 		unsealed, err = run.sealForKnownOwners(unsealed)
 	}
 	if err != nil {
@@ -108,7 +120,9 @@ func (s *Sealer) SealTransfers(ctx context.Context, transfers []Transfer) error 
 type sealingRun struct {
 	*Sealer
 	table *ownerTable
-	// isTableCurrent means that table is a result of loadCurrentOwners. hasUndecidedAccount means that a transfer needs one.
+	// isTableFresh means that table is recent enough for an envelope.
+	isTableFresh bool
+	// isTableCurrent means that table reflects every block from before the call. hasUndecidedAccount means that a transfer needs that.
 	isTableCurrent, hasUndecidedAccount bool
 	// buffer holds the results.
 	buffer []byte
@@ -126,7 +140,7 @@ func (r *sealingRun) sealForKnownOwners(transfers []*Transfer) (unsealed []*Tran
 		isUndecided := !r.isTableCurrent && (r.isUndecided(r.instruction.Account) || r.isUndecided(r.instruction.Creditor))
 		r.hasUndecidedAccount = r.hasUndecidedAccount || isUndecided
 		recipient, isKnown := r.findRecipient()
-		if isUndecided || !isKnown {
+		if isUndecided || !isKnown || !r.isTableFresh && r.instruction.NeedsEnvelope() {
 			unsealed = append(unsealed, transfer)
 			continue
 		}
@@ -156,7 +170,7 @@ func (r *sealingRun) decodeTransfer(encoded *Transfer) {
 	transfer.HideAccounts(hidesDebtor, hidesCreditor)
 }
 
-// findRecipient returns the member that may read the envelope of the decoded transfer beside the payer.
+// findRecipient returns the owner of the decoded transfer's creditor, or payment.NoMember if only the payer reads its envelope.
 func (r *sealingRun) findRecipient() (recipient int, isKnown bool) {
 	transfer := r.instruction
 	switch {
@@ -164,8 +178,6 @@ func (r *sealingRun) findRecipient() (recipient int, isKnown bool) {
 		return payment.NoMember, true
 	case transfer.HasCreditorMember && transfer.Purpose == payment.PurposeReturn:
 		return r.table.getCurrentOwner(transfer.CreditorMember), true
-	case transfer.HasCreditorMember:
-		return transfer.CreditorMember, true
 	case r.hasCreditorCode:
 		return int(r.creditorCode.Member), true
 	}
@@ -174,13 +186,17 @@ func (r *sealingRun) findRecipient() (recipient int, isKnown bool) {
 	if isGenerated && index < r.config.GeneratedCount {
 		return r.table.getCurrentOwner(payment.GetGeneratedOwner(index, r.config.Generator.MemberCount)), true
 	}
+	if !transfer.HasCreditorMember && !r.table.hasOtherIDs && !payment.IsValidIBAN(string(transfer.Creditor)) {
+		return payment.NoMember, true
+	}
 	return r.table.findAccountOwner(transfer.Creditor)
 }
 
 // encodeTransfer returns the decoded transfer, with an envelope for recipient if it needs one.
 func (r *sealingRun) encodeTransfer(recipient int) (_ []byte, err error) {
-	// A transfer to no member or to a former one never settles.
-	if recipient == payment.NoMember || r.table.isFormerMember(recipient) {
+	// A transfer never settles if it is to no member, to a former one, or to another than it names.
+	isMisnamed := r.instruction.HasCreditorMember && r.instruction.CreditorMember != recipient && r.instruction.Purpose != payment.PurposeReturn
+	if recipient == payment.NoMember || r.table.isFormerMember(recipient) || isMisnamed {
 		recipient = int(r.config.Member)
 	}
 	start := len(r.buffer)

@@ -90,11 +90,8 @@ func (t *ownerTable) getCurrentOwner(member int) int {
 	return member
 }
 
-// findAccountOwner returns the member that a transfer to account would pay if it names none, or payment.NoMember.
+// findAccountOwner returns an owner that addAccounts has stored.
 func (t *ownerTable) findAccountOwner(account []byte) (owner int, isKnown bool) {
-	if !t.hasOtherIDs && !payment.IsValidIBAN(string(account)) {
-		return payment.NoMember, true
-	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	member, isKnown := t.accounts[string(account)]

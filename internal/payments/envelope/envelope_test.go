@@ -28,6 +28,8 @@ type testCluster struct {
 	privateKeys []ed25519.PrivateKey
 	handovers   []payment.KeyHandover
 	queryError  error
+	// formerMembers holds the members that have left.
+	formerMembers []protocol.MemberID
 }
 
 func newTestCluster() *testCluster {
@@ -55,6 +57,11 @@ func (c *testCluster) FindKey(number payment.KeyNumber) (ListedKey, bool, error)
 		return ListedKey{}, false, nil
 	}
 	return c.keys[number], true, nil
+}
+
+func (c *testCluster) FindHolder(number payment.KeyNumber) (KeyHolder, bool, error) {
+	key, exists, err := c.FindKey(number)
+	return KeyHolder{Member: key.Member, MayHaveLeft: slices.Contains(c.formerMembers, key.Member)}, exists, err
 }
 
 func (c *testCluster) FindGatewayKey(member protocol.MemberID) (payment.KeyNumber, bool, error) {
@@ -168,7 +175,7 @@ func TestHandoversOpenTheEnvelopesOfEarlierKeys(t *testing.T) {
 	sealed := sealTransfer(t, c.newKeyring(0), sampleTransfer, 1)
 	second := c.addKey(1)
 	c.handOver(second.Number, c.addKey(1))
-	requireState(t, c.newKeyring(1), sealed, payment.EnvelopeSealed)
+	requireState(t, c.newKeyring(1), sealed, payment.EnvelopeUnreadable)
 	c.handOver(1, second)
 	requireState(t, c.newKeyring(1), sealed, payment.EnvelopeAbsent)
 
@@ -180,7 +187,7 @@ func TestHandoversOpenTheEnvelopesOfEarlierKeys(t *testing.T) {
 func TestSuccessorOpensTheEnvelopesOfAFormerMember(t *testing.T) {
 	c := newTestCluster()
 	sealed := sealTransfer(t, c.newKeyring(0), sampleTransfer, 1)
-	c.keys[1].IsOfFormerMember = true
+	c.formerMembers = append(c.formerMembers, 1)
 	current := NumberedKey{2, c.privateKeys[2]}
 	c.handovers = append(c.handovers, NewHandover(protocol.Hash{}, NumberedKey{1, c.privateKeys[2]}, current))
 	requireState(t, c.newKeyring(2), sealed, payment.EnvelopeSealed)

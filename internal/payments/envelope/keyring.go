@@ -1,6 +1,8 @@
 package envelope
 
 import (
+	"cmp"
+	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
@@ -16,10 +18,15 @@ type Config struct {
 	Member    protocol.MemberID
 	Keys      KeyDirectory
 	// FindPrivateKey returns the private half of publicKey if one of the member's key files holds it, and otherwise nil.
-	// It fails if a file holds the key but cannot be loaded now.
+	// It fails if the key may be in a file that cannot be read now.
 	FindPrivateKey func(publicKey [ed25519.PublicKeySize]byte) (ed25519.PrivateKey, error)
-	// QueryLedger returns the ledger's response to query, or an error within a bounded time.
+	// QueryLedger returns the ledger's response to query, which may be stale, or an error within a bounded time.
 	QueryLedger func(query []byte) ([]byte, error)
+	// OrderBarrier makes QueryLedger and Keys reflect every block that was saved before the call. It is nil if they always do.
+	OrderBarrier func() error
+	// OpensOnlyOwnPayments means that an envelope without a key of Member is that of an inherited payment, for which a missing
+	// handover is worth OrderBarrier.
+	OpensOnlyOwnPayments bool
 }
 
 // keyPair holds the keys that an envelope names.
@@ -49,7 +56,7 @@ func (k *Keyring) AppendSealed(buffer []byte, transfer *payment.Fields, recipien
 	if err != nil {
 		return buffer, err
 	}
-	shared, err := k.findPairKey(pair)
+	shared, _, err := k.findPairKey(pair)
 	if err != nil {
 		return buffer, err
 	}
@@ -78,13 +85,21 @@ func (k *Keyring) findLatestPair(recipient protocol.MemberID) (keyPair, error) {
 	return keyPair{senderKey, recipientKey}, err
 }
 
-// OpenEnvelope implements payment.Opener.
+// OpenEnvelope implements payment.Opener. Only the envelope of other members stays payment.EnvelopeSealed. One that names a key
+// which the member has lost becomes payment.EnvelopeUnreadable.
 func (k *Keyring) OpenEnvelope(data []byte, instruction *payment.Instruction) error {
-	key, exists, err := k.FindPaymentKey(data, instruction)
-	if !exists {
-		return err
+	if instruction.Envelope.State != payment.EnvelopeSealed {
+		return nil
 	}
-	return key.OpenEnvelope(data, instruction)
+	shared, isOwn, err := k.findPairKey(keyPair{instruction.Envelope.SenderKey, instruction.Envelope.RecipientKey})
+	if shared != nil {
+		key := shared.derivePaymentKey(getHeader(data, instruction))
+		return key.OpenEnvelope(data, instruction)
+	}
+	if isOwn && err == nil {
+		instruction.SetPlaintext(nil)
+	}
+	return err
 }
 
 // FindPaymentKey returns the key of the envelope of instruction, which was decoded from data, if that is sealed and the
@@ -93,41 +108,53 @@ func (k *Keyring) FindPaymentKey(data []byte, instruction *payment.Instruction) 
 	if instruction.Envelope.State != payment.EnvelopeSealed {
 		return key, false, nil
 	}
-	shared, err := k.findPairKey(keyPair{instruction.Envelope.SenderKey, instruction.Envelope.RecipientKey})
+	shared, _, err := k.findPairKey(keyPair{instruction.Envelope.SenderKey, instruction.Envelope.RecipientKey})
 	if shared == nil {
 		return key, false, err
 	}
 	return shared.derivePaymentKey(getHeader(data, instruction)), true, nil
 }
 
-// findPairKey returns nil if a key of pair does not exist, or if the member has the secret of neither.
-func (k *Keyring) findPairKey(pair keyPair) (*pairKey, error) {
+// findPairKey returns nil if a key of pair does not exist, or if the member has the secret of neither. isOwn then reports
+// whether one of them belongs to the member.
+func (k *Keyring) findPairKey(pair keyPair) (_ *pairKey, isOwn bool, searchError error) {
 	if cached, exists := k.pairKeys.Load(pair); exists {
-		return cached.(*pairKey), nil
+		return cached.(*pairKey), true, nil
 	}
+	numbers := [...]payment.KeyNumber{pair.sender, pair.recipient}
+	// The member's own keys come first, because the search for another member's costs a query.
+	for _, searchesOwnKey := range [...]bool{true, false} {
+		for index, number := range numbers {
+			holder, exists, err := k.config.Keys.FindHolder(number)
+			if err != nil {
+				return nil, isOwn, err
+			}
+			if !exists || searchesOwnKey != (holder.Member == k.config.Member) {
+				continue
+			}
+			isOwn = isOwn || searchesOwnKey
+			secret, err := k.secrets.findSecret(number, holder)
+			if secret != nil {
+				shared, err := k.addPairKey(pair, secret, 1-index)
+				return shared, true, err
+			}
+			searchError = cmp.Or(searchError, err)
+		}
+	}
+	return nil, isOwn, searchError
+}
+
+// addPairKey returns nil if a key of pair does not exist. peerIndex is 0 if secret is the recipient's, and 1 if it is the sender's.
+func (k *Keyring) addPairKey(pair keyPair, secret *ecdh.PrivateKey, peerIndex int) (*pairKey, error) {
 	var keys [2]ListedKey
 	for index, number := range [...]payment.KeyNumber{pair.sender, pair.recipient} {
-		listed, exists, err := k.config.Keys.FindKey(number)
+		listed, exists, err := k.secrets.findListedKey(number)
 		if !exists {
 			return nil, err
 		}
 		keys[index] = listed
 	}
-	// The member's own key comes first, because the search for a former member's costs a query.
-	ownIndex := 0
-	if keys[0].Member != k.config.Member {
-		ownIndex = 1
-	}
-	for _, index := range [...]int{ownIndex, 1 - ownIndex} {
-		secret, err := k.secrets.findSecret(&keys[index])
-		if err != nil {
-			return nil, err
-		}
-		if secret != nil {
-			derived := derivePairKey(k.config.ClusterID, &keys[0], &keys[1], &keys[1-index], secret)
-			k.pairKeys.Store(pair, derived)
-			return derived, nil
-		}
-	}
-	return nil, nil
+	derived := derivePairKey(k.config.ClusterID, &keys[0], &keys[1], &keys[peerIndex], secret)
+	k.pairKeys.Store(pair, derived)
+	return derived, nil
 }

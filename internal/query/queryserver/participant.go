@@ -119,12 +119,16 @@ func (h *Handler) readParticipants(scan *scanner, committee *protocol.Committee,
 	if !h.hasExecuted(scan, committee, request.First) {
 		return nil, h.explainLag()
 	}
-	var entries []*protocol.Participant
+	var participants *protocol.Participants
 	if h.config.GetParticipants != nil {
-		entries = h.config.GetParticipants().ListEntries()
+		participants = h.config.GetParticipants()
 	}
+	entries := participants.ListEntries()
 	entries = entries[min(uint64(request.Index), uint64(len(entries))):]
 	page := &query.ParticipantPage{CallerKey: key}
+	if len(request.Payload) > 0 {
+		page.GenerationCount = participants.CountGenerations()
+	}
 	for _, entry := range entries[:min(request.Listing, uint64(len(entries)))] {
 		page.Entries = append(page.Entries, entry)
 		scan.bytesRead += len(entry.Name) + keySetSize*len(entry.Generations) + query.ItemOverhead
