@@ -80,10 +80,11 @@ func (e *Exporter) readMemberNames(ctx context.Context) ([]string, error) {
 
 // addParticipantNames returns a copy of memberNames that also has the name of each of participants at its member number.
 func addParticipantNames(memberNames []string, committee *protocol.Committee, participants []*protocol.Participant) []string {
-	names := make([]string, committee.GetFirstParticipant())
+	firstParticipant := int(committee.GetFirstParticipant())
+	names := make([]string, firstParticipant+len(participants))
 	copy(names, memberNames)
-	for _, participant := range participants {
-		names = append(names, participant.Name)
+	for index, participant := range participants {
+		names[firstParticipant+index] = participant.Name
 	}
 	return names
 }
