@@ -67,7 +67,7 @@ func CompareContent(recorded, resent []byte) Comparison {
 		hasEnvelope = hasEnvelope || instruction.Envelope.State != EnvelopeAbsent
 	}
 	lacksDetails := transfers[0].Details == Details{} || transfers[1].Details == Details{}
-	hasOmittedDetails := !ignoresDetails && !hasVersion1 && lacksDetails && transfers[0].Details != transfers[1].Details && transfers[0].hasISOIdentifierAsID()
+	hasOmittedDetails := !ignoresDetails && !hasVersion1 && lacksDetails && transfers[0].Details != transfers[1].Details && transfers[0].HasISOIdentifierAsID()
 	for index := range transfers {
 		if hasVersion1 {
 			transfers[index] = getVersion1Content(transfers[index])
@@ -91,8 +91,8 @@ func CompareContent(recorded, resent []byte) Comparison {
 	return ContentEqual
 }
 
-// hasISOIdentifierAsID is true of every payment from a pacs.008. ID must be a result of CleanPaymentID.
-func (transfer *Transfer) hasISOIdentifierAsID() bool {
+// HasISOIdentifierAsID is true of every payment from a pacs.008. ID must be a result of CleanPaymentID.
+func (transfer *Transfer) HasISOIdentifierAsID() bool {
 	identifiers := transfer.listSecondaryIDs()
 	return slices.ContainsFunc(identifiers[:], func(identifier string) bool { return strings.EqualFold(CleanPaymentID(identifier), transfer.ID) })
 }

@@ -89,6 +89,15 @@ func TestStatusRequestComparesTheDateThatThePaymentWasGiven(t *testing.T) {
 		"tx PDNG NARR mismatch, tx ACSC, undated RJCT AM04 insufficient_funds")
 }
 
+func TestStatusRequestDoesNotDenyThePaymentThatItsMessageIDNames(t *testing.T) {
+	payer := newScriptedCluster(t).startPayer()
+	payer.requireSettled(newPayment("json", "1"))
+	payer.requireReport("", formatStatusRequestOf("json", transactionElement), "tx PDNG NARR mismatch")
+	// A MsgId may equal the TxId of another message.
+	payer.requireReport("", formatTransferMessage(formatTransaction("1001", "")), "1001 ACSC")
+	payer.requireReport("", formatStatusRequestOf("1001", transactionElement), "tx RJCT AG09 not_found")
+}
+
 func TestDecisionComparesEveryStatedFact(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee := cluster.startManualPayee()

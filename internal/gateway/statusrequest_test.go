@@ -34,11 +34,13 @@ func TestStatusRequestFindsAPaymentByItsTransactionID(t *testing.T) {
 	cluster.setScript(nil)
 	cluster.releaseWithheld()
 	require.Equal(t, waitForOutcome().Status, payment.StatusSettled)
-	const expected = "tx ACSC, tx ACSC, other RJCT AG09 not_found"
+	const expected = "tx ACSC, tx ACSC, other PDNG NARR mismatch"
 	payer.requireReport("", request, expected)
 	payer.stop()
 	cluster.removeOutbox()
-	cluster.startPayer().requireReport("", request, expected)
+	payer = cluster.startPayer()
+	payer.requireReport("", request, expected)
+	payer.requireReport("", formatStatusRequest("<OrgnlTxId>other</OrgnlTxId>"), "other RJCT AG09 not_found")
 }
 
 func TestStatusRequestFindsAReservedPaymentByItsTransactionID(t *testing.T) {

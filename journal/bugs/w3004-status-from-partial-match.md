@@ -13,6 +13,7 @@ The reader kept four elements and skipped the rest, and an empty saved field mat
 
 - `Description.FindMismatch` compares everything that the ledger can hold, for status requests and decisions alike. An unknown or sealed value is a mismatch.
 - AG09 follows a search of the reserved payments and then of the incoming index, in the order in which payments move. A search that fails gives `PDNG`.
+- `OrgnlMsgId` is looked up as the ID of a payment that came in no pacs.008.
 - A request about a pacs.004 never gets AG09. Nor does an ID that is not ASCII, in a cluster that began before version 4.
 - `PDNG` by transaction ID follows the same check of the paying session as a lookup, and waits while a queued row may only repeat a saved payment.
 

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"mirova.example/viewsync/internal/gateway/acceptance"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
@@ -34,6 +35,23 @@ func (s *Server) explainAbsence(request *iso20022.StatusRequest) iso20022.Outcom
 		return iso20022.Outcome{Uncertainty: iso20022.UncertainSpelling}
 	}
 	return iso20022.Outcome{IsAbsent: true}
+}
+
+// searchByMessageID keeps an outcome absent unless OrgnlMsgId is the ID of a payment that came in no pacs.008, for which it stands.
+func searchByMessageID(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest) (iso20022.Outcome, error) {
+	absent := iso20022.Outcome{IsAbsent: true}
+	if payment.ValidatePaymentID(request.MessageID) != nil {
+		return absent, nil //nolint:nilerr // No payment has such an ID.
+	}
+	holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: request.MessageID}})
+	if err != nil || holders[0] == nil {
+		return absent, err
+	}
+	saved := &iso20022.SavedPayment{Transfer: dispatch.DecodeTransfer(holders[0])}
+	if saved.HasISOIdentifierAsID() {
+		return absent, nil
+	}
+	return iso20022.Outcome{Uncertainty: iso20022.NewMismatch(cmp.Or(request.FindMismatch(saved), "OrgnlTxId"))}, nil
 }
 
 // confirmAbsences replaces each outcome with IsAbsent whose payment the gateway may have forgotten, or the member has received.

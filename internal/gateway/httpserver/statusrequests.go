@@ -60,6 +60,9 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 		status.outcome.IsPending = true
 	case len(matches.Records) == 0:
 		status.outcome = s.explainAbsence(request)
+		if status.outcome.IsAbsent {
+			status.outcome, err = searchByMessageID(ctx, x.route.Term, request)
+		}
 	default:
 		err = s.reportRecord(ctx, request, matches.Records[0], &status)
 	}
