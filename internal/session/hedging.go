@@ -78,7 +78,7 @@ func (s *Session) handleLateRequest(now time.Duration) {
 	h.copyCount++
 	if h.target, h.hasTarget = s.origins.selectAlternative(now, t.origin); h.hasTarget {
 		s.statistics.ResentRequests++
-		s.sendSubmit(h.target, copyRequests(s.calls[:1]))
+		s.sendCalls(h.target, s.calls[:1])
 	}
 }
 

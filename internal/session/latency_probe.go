@@ -1,11 +1,9 @@
 package session
 
 import (
-	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
 const (
@@ -60,9 +58,7 @@ func (s *Session) startProbeIfDue(now time.Duration) {
 	}
 	r.originEpoch, r.target, r.sentAt, r.latencyBefore = t.originEpoch, target, now, t.roundLatency.value
 	s.statistics.ResentRequests += t.sentCount
-	for calls := range slices.Chunk(s.calls[:t.sentCount], clientapi.MaxSubmitRequests) {
-		s.sendSubmit(target, copyRequests(calls))
-	}
+	s.sendCalls(target, s.calls[:t.sentCount])
 }
 
 // evaluateProbe takes a call that has just been confirmed.

@@ -232,9 +232,7 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	if !t.isStopAndWait {
 		t.previousCount = 0
 	}
-	for s.canSendNextCall() {
-		s.sendSubmit(t.origin, copyRequests(s.takeCalls(now)))
-	}
+	s.sendCalls(t.origin, s.takeCalls(now))
 	s.startProbeIfDue(now)
 	s.sendTimes.lastSentAt = now
 	return Never
@@ -249,12 +247,11 @@ func (s *Session) canSendNextCall() bool {
 		s.isOpen && !t.isStopAndWait && t.sentWeight+s.calls[t.sentCount].Request.Weight() <= t.weightLimit
 }
 
-// takeCalls marks the calls of one Submit as sent, numbering those that are new.
+// takeCalls marks the calls that the window allows as sent, numbering those that are new.
 func (s *Session) takeCalls(now time.Duration) []*Call {
 	t := &s.sender
 	first := t.sentCount
-	sizeLimit := min(submitSize, s.config.Key.GetMaxRequestSize())
-	for size := 0; size < sizeLimit && t.sentCount-first < clientapi.MaxSubmitRequests && s.canSendNextCall(); {
+	for s.canSendNextCall() {
 		if t.sentCount == s.signedCount {
 			s.numberNextCall(now)
 		} else {
@@ -266,9 +263,22 @@ func (s *Session) takeCalls(now time.Duration) []*Call {
 		}
 		t.sentCount++
 		t.sentWeight += call.Request.Weight()
-		size += call.Request.Size()
 	}
 	return s.calls[first:t.sentCount]
+}
+
+// sendCalls sends calls to replica, in Submits that fit the frame limit of the session's key.
+func (s *Session) sendCalls(replica protocol.MemberID, calls []*Call) {
+	sizeLimit := min(submitSize, s.config.Key.GetMaxRequestSize())
+	for len(calls) > 0 {
+		count, size := 0, 0
+		for count < min(len(calls), clientapi.MaxSubmitRequests) && size < sizeLimit {
+			size += calls[count].Request.Size()
+			count++
+		}
+		s.sendSubmit(replica, copyRequests(calls[:count]))
+		calls = calls[count:]
+	}
 }
 
 func copyRequests(calls []*Call) []*protocol.Request {
