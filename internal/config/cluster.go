@@ -77,8 +77,12 @@ type Replica struct {
 
 // LoadCluster reads and validates the cluster file at path, and any epoch proofs beside it.
 func LoadCluster(path string) (*Cluster, error) {
-	var cluster Cluster
-	if err := readVersionedFile(path, FormatVersion, &cluster); err != nil {
+	content, err := readSmallFile(path)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := decodeCluster(path, content)
+	if err != nil {
 		return nil, err
 	}
 	if err := cluster.validate(); err != nil {
@@ -91,7 +95,7 @@ func LoadCluster(path string) (*Cluster, error) {
 	if err := cluster.loadEpochs(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	return &cluster, nil
+	return cluster, nil
 }
 
 // LoadClusterIn reads the cluster file of a cluster directory or of a replica directory.

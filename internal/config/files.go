@@ -66,12 +66,16 @@ func readSmallFileAndInfo(path string) ([]byte, fs.FileInfo, error) {
 	return content, info, cmp.Or(statErr, err)
 }
 
-// readVersionedFile checks format_version first, so that a newer file is not reported by its unknown keys.
 func readVersionedFile(path string, maxVersion int, target any) error {
 	content, err := readSmallFile(path)
 	if err != nil {
 		return err
 	}
+	return decodeVersionedTOML(path, content, maxVersion, target)
+}
+
+// decodeVersionedTOML checks format_version first, so that a newer file is not reported by its unknown keys.
+func decodeVersionedTOML(path string, content []byte, maxVersion int, target any) error {
 	var header struct {
 		FormatVersion int `toml:"format_version"`
 	}
