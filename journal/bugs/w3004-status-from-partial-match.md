@@ -32,3 +32,5 @@ A message with an absent payment orders three more reads in all, in place of one
 The ledger stores no `MsgId`, so two pacs.008 messages with one `TxId` differ only by what else a request states.
 
 Tests: `internal/gateway/stated_facts_test.go`.
+
+The random client record also sends requests with another amount, and about a return by its original.

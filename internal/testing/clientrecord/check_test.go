@@ -251,6 +251,14 @@ func TestCheckReportsExactlyTheBrokenPromises(t *testing.T) {
 			s.completeMessage(request, "<TxSts>RJCT</TxSts><StsRsnInf><AddtlInf>not_found</AddtlInf></StsRsnInf>")
 			s.deliverRequest(held, http.StatusOK, s.settlePayment(row))
 		}},
+		{"outcome for a pacs.028 with another amount", PromiseValidResponses, func(s *script) {
+			s.completePayment(row)
+			s.completeMessage(formatMessage("FIToFIPmtStsReq", formatMisleadingRequests("a")[:1]), "<TxSts>RJCT</TxSts>")
+		}},
+		{"AG09 for a return", PromiseValidResponses, func(s *script) {
+			request := formatMessage("FIToFIPmtStsReq", formatMisleadingRequests("a")[1:])
+			s.completeMessage(request, "<TxSts>RJCT</TxSts><StsRsnInf><AddtlInf>not_found</AddtlInf></StsRsnInf>")
+		}},
 		{"receipt of no payment", PromiseTrueOutcomes, func(s *script) {
 			receipt := map[string]Entry{"payment": {row, Outcome{Position: Position{Sequence: 9}, Status: statusSettled}}}
 			s.deliverRequest(s.sendRequest(http.MethodGet, "/v1/payments/a/receipt", nil), http.StatusOK, receipt)

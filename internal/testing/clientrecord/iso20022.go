@@ -46,6 +46,9 @@ type isoTransaction struct {
 	ReturnedAmount string `xml:"RtrdIntrBkSttlmAmt"`
 	ReturnReason   string `xml:"RtrRsnInf>Rsn>Cd"`
 	OriginalID     string `xml:"OrgnlTxId"`
+	// The client states these two only in a status request that describes no payment with OriginalID.
+	OriginalAmount      string `xml:"OrgnlTxRef>IntrBkSttlmAmt"`
+	OriginalMessageName string `xml:"OrgnlGrpInf>OrgnlMsgNmId"`
 }
 
 // isoStatus is a TxInfAndSts of a pacs.002.
@@ -103,6 +106,28 @@ func (c *client) postMessage(ctx context.Context, row Payment) Outcome {
 	return statuses[0].toEntry().Outcome
 }
 
+// formatMisleadingRequests returns two status requests with the TxId paymentID that describe something else: a payment of an amount
+// that no client pays, and a return that is named by its original.
+func formatMisleadingRequests(paymentID string) []string {
+	const format = "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId>%s</OrgnlGrpInf><OrgnlTxId>%s</OrgnlTxId>%s</TxInf>"
+	return []string{
+		fmt.Sprintf(format, "", paymentID, `<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">987654321.09</IntrBkSttlmAmt></OrgnlTxRef>`),
+		fmt.Sprintf(format, "<OrgnlMsgNmId>pacs.004.001.09</OrgnlMsgNmId>", paymentID, ""),
+	}
+}
+
+// checkMisleadingRequest returns an error if t is a result of formatMisleadingRequests, and reported is not true of what it describes.
+func (t *isoTransaction) checkMisleadingRequest(reported *Entry) error {
+	switch {
+	case reported.Status == "":
+	case t.OriginalMessageName != "":
+		return fmt.Errorf("the status request about a return of %q got the status %s, expected PDNG", t.OriginalID, reported.Status)
+	case t.OriginalAmount != "" && reported.Reason != codeNotFound:
+		return fmt.Errorf("the status request about %q with another amount got the status %s, expected PDNG or AG09", t.OriginalID, reported.Status)
+	}
+	return nil
+}
+
 // exchangeMessages gives a few payments up early, asks for their status, and may then resend them and return one.
 func (c *client) exchangeMessages(ctx context.Context) {
 	rows := []Payment{c.newPayment("")}
@@ -116,6 +141,7 @@ func (c *client) exchangeMessages(ctx context.Context) {
 		reference := formatOptionalElement("OrgnlTxRef", formatOptionalElement("IntrBkSttlmDt", row.Date))
 		requests = append(requests, "<TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId></OrgnlGrpInf><OrgnlTxId>"+row.ID+"</OrgnlTxId>"+uetr+reference+"</TxInf>")
 	}
+	requests = append(requests, formatMisleadingRequests(rows[0].ID)...)
 	c.sendMessage(ctx, formatMessage("FIToFIPmtStsReq", requests), unlimitedAttempts)
 	if c.random.IntN(2) == 0 {
 		c.sendMessage(ctx, formatTransfers(rows), 3)
@@ -195,6 +221,7 @@ func (o *observations) addMessage(exchange *Exchange) error {
 	for index, transaction := range transactions {
 		reported := response.Statuses[index].toEntry()
 		if request.StatusRequests != nil {
+			err = cmp.Or(err, transaction.checkMisleadingRequest(&reported))
 			o.addStatusRequest(exchange, transaction.OriginalID, reported)
 			continue
 		}
