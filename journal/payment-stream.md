@@ -4,6 +4,8 @@ A single HTTP payment cost its gateway 178 µs in v0.4.0, and one in a batch 27 
 
 ## Design
 
+The first and third choices below were later replaced: see [H3205](bugs/h3205-stream-lines-as-batches.md).
+
 The gateway submits the lines of each 2 ms through the code of a batch. The next group starts once the previous one is queued and can no longer be withdrawn,
 so several are in flight and execute in order. That holds only within one term's queue. After a takeover, for returns and at a standby, a group waits for the outcomes of its predecessor.
 

@@ -108,6 +108,12 @@ func TestGatewayWithoutAValidKeySaysThatItSentNothing(t *testing.T) {
 			require.WaitUntil(t, 30*time.Second, "the gateway names the cause", func() bool { return hasExpectedError(http.MethodPost, "/v1/payments", submitted) })
 			require.Equal(t, hasExpectedError(http.MethodGet, "/v1/payments/after", nil), true)
 			require.Equal(t, hasExpectedError(http.MethodPost, "/v1/payments", api.Payment{Purpose: "return", ID: "a", Amount: "1", Original: &api.Original{ID: "p"}}), true)
+			stream, err := gateway.OpenPaymentStream(t.Context(), api.OrderSequential, time.Second)
+			require.NoError(t, err)
+			defer stream.Close()
+			require.NoError(t, stream.WriteLines(api.AppendJSONLine(nil, &submitted)))
+			_, err = stream.ReadOutcome(submitted.ID)
+			require.Equal(t, api.HasCode(err, expected.Code), true)
 			submitted.ID = "before"
 			outcome, err := gateway.SubmitPayment(t.Context(), submitted)
 			require.NoError(t, err)

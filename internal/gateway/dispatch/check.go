@@ -21,6 +21,10 @@ func (t *Term) checkGroup(added *group, operations []*operation) {
 	for index, candidate := range added.operations {
 		candidate.applyHistory(&histories[index], current)
 	}
+	if added.attempt.Isolation != IsolationNone {
+		t.checkIsolatedGroup(added, operations, histories)
+		return
+	}
 	if err := t.checkFields(added.operations); err != nil {
 		t.queue.withdrawGroup(added, err)
 		return
@@ -105,6 +109,10 @@ type BatchReservation struct {
 
 // ReserveBatch checks the token of attempt for all of rows, which need no instructions yet. Its errors are those of Submit.
 func (t *Term) ReserveBatch(ctx context.Context, rows []Row, attempt *Attempt) (*BatchReservation, error) {
+	// Isolated rows are not accepted together, so each segment checks its own.
+	if attempt.Isolation != IsolationNone {
+		return &BatchReservation{Attempt: *attempt, queue: t.queue}, nil
+	}
 	if err := t.waitForSignal(ctx, t.ready); err != nil {
 		return nil, err
 	}

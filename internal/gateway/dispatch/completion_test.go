@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/testing/faultfs"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
@@ -90,4 +93,17 @@ func TestEndedTermReportsNoPaymentAbsent(t *testing.T) {
 	term.End(nil)
 	_, err = term.Peek(t.Context(), subjects)
 	require.ErrorIs(t, err, ErrTermEnded)
+}
+
+type panickingSealer struct{ version4Sealer }
+
+func (panickingSealer) SealTransfers(context.Context, []sealing.Transfer) error { panic("a bug") }
+
+// H3202: the gateway may share its process with a replica.
+func TestPanicInTheCheckOfARequestEndsOnlyTheTerm(t *testing.T) {
+	term := startTerm(t, nil)
+	term.config.Sealer = panickingSealer{}
+	_, err := term.Submit(t.Context(), newNamedRows(t, "a"), &Attempt{})
+	require.ErrorIs(t, err, ErrTermEnded)
+	require.ErrorIs(t, context.Cause(term.GetLifetime()), recovery.ErrPanic)
 }

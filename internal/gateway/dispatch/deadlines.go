@@ -47,22 +47,25 @@ func (s *blockTimeSample) getClockDifference(now time.Time) time.Duration {
 // checkFields returns an error if the ledger would not decode one of operations, or would compare its deadline with a time
 // far from the gateway's.
 func (t *Term) checkFields(operations []*operation) error {
-	isAnnounced := false
+	if err := t.refreshBlockTime(operations); err != nil {
+		return err
+	}
 	for _, candidate := range operations {
-		err := t.checkFieldsByLatestBlock(candidate)
-		if err != nil && !isAnnounced {
-			// The term's latest block may only be old. An earlier protocol version ignores the announcement.
-			if _, err := t.orderFirst(t.lifetime, NewRow(payment.AppendAnnounceDeadlines(nil))); err != nil {
-				return err
-			}
-			isAnnounced = true
-			err = t.checkFieldsByLatestBlock(candidate)
-		}
-		if err != nil {
+		if err := t.checkFieldsByLatestBlock(candidate); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// refreshBlockTime orders an announcement if one of operations fails checkFieldsByLatestBlock, since the term's latest block
+// may only be old. An earlier protocol version ignores the announcement.
+func (t *Term) refreshBlockTime(operations []*operation) error {
+	if !slices.ContainsFunc(operations, func(candidate *operation) bool { return t.checkFieldsByLatestBlock(candidate) != nil }) {
+		return nil
+	}
+	_, err := t.orderFirst(t.lifetime, NewRow(payment.AppendAnnounceDeadlines(nil)))
+	return err
 }
 
 func (t *Term) checkFieldsByLatestBlock(candidate *operation) error {

@@ -64,8 +64,12 @@ func (t *Term) Run(session *client.Session, changes <-chan struct{}) error {
 	completed := make(chan *sentRequest, maxRequestsInFlight)
 	// The first stage that fails ends the term at once, since the other may be waiting for the disk.
 	var completion sync.WaitGroup
-	completion.Go(func() { t.end((&completer{Term: t, sent: sent, completed: completed}).run(t.lifetime)) })
-	t.end((&dispatcher{Term: t, changes: changes, sent: sent, completed: completed}).run(t.lifetime))
+	completion.Go(func() {
+		t.runTask(func() { t.end((&completer{Term: t, sent: sent, completed: completed}).run(t.lifetime)) })
+	})
+	t.runTask(func() {
+		t.end((&dispatcher{Term: t, changes: changes, sent: sent, completed: completed}).run(t.lifetime))
+	})
 	completion.Wait()
 	return context.Cause(t.lifetime)
 }

@@ -58,12 +58,14 @@ type Attempt struct {
 	IsPinAdopted bool
 	// IsCancellation replaces each transfer by its cancellation, which no record makes stale.
 	IsCancellation bool
+	// Isolation must be IsolationNone with NeedsPin or a Pin.
+	Isolation Isolation
 	// TokenName names the caller's bearer token in the audit log. A standby of v0.4.0 sends none.
 	TokenName string
 	// CheckCaller, unless it is nil, runs directly before the rows are queued.
 	CheckCaller func(context.Context) error
 	// OnAccepted, unless it is nil, runs on the submitting goroutine once the rows are queued and cannot be withdrawn. They
-	// execute after all rows that were accepted before the submission.
+	// execute after all rows that were accepted before the submission. With IsolationStop, it runs only if none can be refused.
 	OnAccepted func()
 	// FirstReports, unless it is nil, gets the payments that have executed although the submission fails.
 	FirstReports *FirstReports

@@ -21,7 +21,7 @@ func (t *Term) SubmitEach(ctx context.Context, rows []Row, attempt *Attempt, rep
 	var err error
 	if wait.IsClosed(t.ready) && t.lifetime.Err() == nil && attempt.VerifyCaller(ctx) == nil {
 		checked := t.queue.addIndependentGroup(added, rows, operations)
-		go t.checkIndependentGroup(added)
+		go t.runTask(func() { t.checkIndependentGroup(added) })
 		err = t.waitForSignal(ctx, checked)
 	}
 	var outcome Outcome

@@ -66,14 +66,17 @@ func (t *Term) Peek(ctx context.Context, subjects []payment.Subject) ([]Outcome,
 
 // mayHaveExpired reports whether enough days can have closed, since the term last read the calendar, to drop record.
 func (t *Term) mayHaveExpired(record *outgoingindex.Record) bool {
-	if record == nil || GetPartition(record) == 0 {
-		return false
-	}
+	return record != nil && GetPartition(record) != 0 && GetPartition(record) <= t.getMaxExpiringDate(0)
+}
+
+// getMaxExpiringDate returns the latest date that can have left the duplicate window after delay. One day may have closed
+// directly after the term last read the calendar.
+func (t *Term) getMaxExpiringDate(delay time.Duration) payment.Date {
 	current := t.calendar.Load()
 	// A change of the time zone's offset shortens a business day.
-	minDayLength := t.config.DayLength * 5 / 6
-	remainingDays := int(GetPartition(record)) - int(current.floor.Cutoff)
-	return time.Since(current.readTime) > time.Duration(remainingDays)*minDayLength
+	minDayLength := max(t.config.DayLength*5/6, 1)
+	elapsedDays := int64((time.Since(current.readTime) + delay) / minDayLength)
+	return payment.Date(min(int64(current.floor.Cutoff)+elapsedDays, int64(payment.CurrentDay)))
 }
 
 // Lookup is Peek for one subject. If isFencing is set, no earlier request executes a payment that it reports absent.

@@ -51,6 +51,8 @@ type operation struct {
 	isRefusedByPin bool
 	// checkIndependentGroup sets isKnown if it has found holder, and isWithdrawn if the operation gets no outcome.
 	isKnown, isWithdrawn bool
+	// failure is the Outcome.Failure of an operation that checkIsolatedGroup has withdrawn.
+	failure error
 	// isSettled means that the result in record has no reason.
 	isSettled bool
 	// isReported means that a request has taken the outcome of the operation's execution.
@@ -129,6 +131,9 @@ func (o *operation) getRefusal() payment.Refusal {
 
 // takeOutcome returns the outcome of the resolved operation for the request that added requester.
 func (o *operation) takeOutcome(requester *group) Outcome {
+	if o.failure != nil {
+		return Outcome{Failure: o.failure}
+	}
 	if o.holder != nil {
 		return o.getOutcome(o.holder, false)
 	}

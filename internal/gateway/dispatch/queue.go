@@ -28,6 +28,10 @@ type group struct {
 	checked   chan struct{}
 	// failure is set before the operations of a withdrawn group are resolved.
 	failure error
+	// With IsolationStop, omittedRowCount counts the last rows of the request that get no outcome, and mayFail means that one of
+	// the others may fail or be refused. Both are set before isChecked.
+	omittedRowCount int
+	mayFail         bool
 	// sharesSubject means that the group may not overtake an earlier one.
 	sharesSubject bool
 	// isOrdered means that the group may not overtake an earlier one that has been accepted.
@@ -38,7 +42,9 @@ type group struct {
 }
 
 func newGroup(attempt *Attempt) *group {
-	created := &group{attempt: *attempt, isOrdered: attempt.OnAccepted != nil}
+	created := &group{attempt: *attempt, isOrdered: attempt.OnAccepted != nil || attempt.Isolation != IsolationNone}
+	// Even a request whose rows all join other operations may have to end early.
+	created.hasSubjects = attempt.Isolation == IsolationStop
 	// The group may outlast the request.
 	created.attempt.CheckCaller = nil
 	created.attempt.OnAccepted = nil
@@ -165,6 +171,7 @@ func (q *queue) acceptGroup(checked *group) {
 	var known []*operation
 	sendable := checked.operations[:0]
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	for _, current := range checked.operations {
 		if !current.needsSignature() {
 			known = append(known, current)
@@ -177,7 +184,6 @@ func (q *queue) acceptGroup(checked *group) {
 	}
 	q.releaseOperations(known)
 	q.markChecked(checked, sendable)
-	q.mutex.Unlock()
 }
 
 // withdrawGroup resolves the operations of an unchecked group without outcomes.
@@ -185,9 +191,9 @@ func (q *queue) withdrawGroup(unchecked *group, failure error) {
 	withdrawn := unchecked.operations
 	unchecked.failure = failure
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.releaseOperations(withdrawn)
 	q.markChecked(unchecked, nil)
-	q.mutex.Unlock()
 }
 
 // acceptPlaceholders keeps the operations of checked unresolved, and sends none.
@@ -309,8 +315,8 @@ func (q *queue) measureRequest() (count int, isFull bool) {
 // resolveOperations releases operations whose outcomes are set, and whose records are in the outbox.
 func (q *queue) resolveOperations(operations []*operation) {
 	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	q.releaseOperations(operations)
-	q.mutex.Unlock()
 }
 
 // releaseOperations is the part of resolveOperations that needs the mutex.

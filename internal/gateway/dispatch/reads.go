@@ -12,6 +12,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/payment"
 )
 
@@ -123,7 +124,10 @@ func readDetached[T any](ctx context.Context, m *ReadMonitor, read func() ([]T, 
 	done := make(chan struct{})
 	go func() {
 		defer m.slots.Release(1)
-		results, err = read()
+		err = recovery.Call(ctx, func() (err error) {
+			results, err = read()
+			return err
+		})
 		close(done)
 	}()
 	select {
@@ -138,14 +142,8 @@ func readDetached[T any](ctx context.Context, m *ReadMonitor, read func() ([]T, 
 func (m *ReadMonitor) readHistories(outbox *outgoingindex.Outbox, rows []*Row, pinnedSequence protocol.Sequence) ([]rowHistory, error) {
 	histories := make([]rowHistory, 0, len(rows))
 	for chunk := range slices.Chunk(rows, readChunkSize) {
-		m.mutex.Lock()
-		element := m.startTimes.PushBack(time.Now())
-		m.mutex.Unlock()
 		var err error
-		histories, err = appendHistories(histories, outbox, chunk, pinnedSequence)
-		m.mutex.Lock()
-		m.startTimes.Remove(element)
-		m.mutex.Unlock()
+		m.timeRead(func() { histories, err = appendHistories(histories, outbox, chunk, pinnedSequence) })
 		if err != nil {
 			return nil, err
 		}
@@ -162,6 +160,19 @@ func (m *ReadMonitor) readHistories(outbox *outgoingindex.Outbox, rows []*Row, p
 		}
 	}
 	return histories, nil
+}
+
+// timeRead makes GetLongestWait cover read.
+func (m *ReadMonitor) timeRead(read func()) {
+	m.mutex.Lock()
+	element := m.startTimes.PushBack(time.Now())
+	m.mutex.Unlock()
+	defer func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.startTimes.Remove(element)
+	}()
+	read()
 }
 
 func appendHistories(histories []rowHistory, outbox *outgoingindex.Outbox, rows []*Row, pinnedSequence protocol.Sequence) ([]rowHistory, error) {

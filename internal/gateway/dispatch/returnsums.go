@@ -122,7 +122,7 @@ func (t *Term) loadSums(ctx context.Context, originals []*returnedPayment) error
 	for index, original := range originals {
 		keys[index] = table.acquirePayment(original.key).key
 	}
-	go func() {
+	go t.runTask(func() {
 		defer table.readers.Release(1)
 		sums, err := t.config.Outbox.SumReturns(t.lifetime, keys)
 		err = t.handleReadError(err)
@@ -133,10 +133,12 @@ func (t *Term) loadSums(ctx context.Context, originals []*returnedPayment) error
 			table.releasePayment(original)
 		}
 		result <- err
-	}()
+	})
 	select {
 	case err := <-result:
 		return err
+	case <-t.lifetime.Done():
+		return ErrTermEnded
 	case <-ctx.Done():
 		return errSumsUnread
 	}

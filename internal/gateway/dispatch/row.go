@@ -43,6 +43,8 @@ type Outcome struct {
 	Record *outgoingindex.Record
 	// PendingID is the payment ID in StatePending.
 	PendingID string
+	// Failure, in StateAbsent, is the error of one row of an attempt with an Isolation. The row has had no effect.
+	Failure error
 }
 
 // maxSubjects counts the ID and the UETR.

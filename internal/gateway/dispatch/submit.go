@@ -9,7 +9,7 @@ import (
 )
 
 // Submit executes rows in order and returns their outcomes. It may modify rows, and keeps them. After an error, no row
-// has executed unless IsOutcomeUnknown.
+// has executed unless IsOutcomeUnknown. With IsolationStop, only the first rows may have outcomes.
 func (t *Term) Submit(ctx context.Context, rows []Row, attempt *Attempt) ([]Outcome, error) {
 	if attempt.isBatch() {
 		NumberRows(rows)
@@ -85,7 +85,7 @@ func (t *Term) ChangeStatus(ctx context.Context, instruction []byte, attempt *At
 // executeUnknownRows is executeRows, except that known outcomes need no capacity in the queue.
 func (t *Term) executeUnknownRows(ctx context.Context, rows []Row, attempt *Attempt) ([]Outcome, error) {
 	outcomes, err := t.executeRows(ctx, rows, attempt)
-	if !errors.Is(err, ErrOverloaded) {
+	if !errors.Is(err, ErrOverloaded) || attempt.Isolation == IsolationStop {
 		return outcomes, err
 	}
 	// A request that begins with a new payment is refused after one lookup, so that it leaves the disk to the accepted ones.
@@ -138,13 +138,14 @@ func (t *Term) executeRows(ctx context.Context, rows []Row, attempt *Attempt) ([
 		return nil, err
 	}
 	if added.hasSubjects {
-		go t.checkGroup(added, operations)
+		go t.runTask(func() { t.checkGroup(added, operations) })
 	}
 	if err := t.waitForGroup(ctx, added, operations, attempt.OnAccepted); err != nil {
 		t.queue.abandonGroup(added)
 		attempt.FirstReports.addFinished(t.queue, operations, added)
 		return nil, err
 	}
+	operations = operations[:len(operations)-added.omittedRowCount]
 	outcomes := make([]Outcome, len(operations))
 	for index, current := range operations {
 		outcomes[index] = current.takeOutcome(added)
@@ -178,7 +179,7 @@ func (t *Term) waitForGroup(ctx context.Context, added *group, operations []*ope
 	var err error
 	firstNew := slices.IndexFunc(operations, func(current *operation) bool { return current.group == added })
 	switch {
-	case onAccepted != nil:
+	case added.isOrdered:
 		err = t.waitForSignal(ctx, added.checked)
 	case firstNew >= 0 && slices.ContainsFunc(operations, func(current *operation) bool { return current.group != added }):
 		// A withdrawal must not wait for the operations of other requests.
@@ -192,10 +193,10 @@ func (t *Term) waitForGroup(ctx context.Context, added *group, operations []*ope
 	if added.failure != nil {
 		return added.failure
 	}
-	if onAccepted != nil {
+	if onAccepted != nil && !added.mayFail {
 		onAccepted()
 	}
-	return t.waitForOperations(ctx, operations)
+	return t.waitForOperations(ctx, operations[:len(operations)-added.omittedRowCount])
 }
 
 // waitForOperations returns once each of operations is nil or finished.

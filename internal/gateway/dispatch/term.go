@@ -22,6 +22,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -101,6 +102,13 @@ func newCalendar(floor Floor, read *payment.Result, sequence protocol.Sequence) 
 
 // End fails the term's requests with ErrTermEnded. cause may be nil.
 func (t *Term) End(cause error) { t.end(cause) }
+
+// runTask calls task on a goroutine of the term. A panic ends the term, since requests may be waiting for the task.
+func (t *Term) runTask(task func()) {
+	if err := recovery.Run(t.lifetime, task); err != nil {
+		t.end(err)
+	}
+}
 
 // GetLifetime returns a context that ends with the term.
 func (t *Term) GetLifetime() context.Context { return t.lifetime }

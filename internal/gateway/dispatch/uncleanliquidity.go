@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/payment"
 )
 
@@ -168,7 +169,9 @@ func (x *UncleanLiquidityIndex) loadPositions(ctx context.Context, positions []p
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentBlockReads)
 	for sequence, blockPositions := range x.groupUnloadedPositions(positions) {
-		reads.Go(func() error { return x.loadBlock(ctx, sequence, blockPositions) })
+		reads.Go(func() error {
+			return recovery.Call(ctx, func() error { return x.loadBlock(ctx, sequence, blockPositions) })
+		})
 	}
 	return reads.Wait()
 }

@@ -23,6 +23,8 @@ const (
 	tokenNameHeader = peerHeaderPrefix + "Token-Name"
 	// limitsHeader holds Request.Limits.
 	limitsHeader = peerHeaderPrefix + "Limits"
+	// isolationHeader holds Request.Isolation.
+	isolationHeader = peerHeaderPrefix + "Isolation"
 	// timeoutHeader holds Request.Timeout in microseconds.
 	timeoutHeader = peerHeaderPrefix + "Timeout"
 	// revocationsHeader holds the digest of the revocations against which the standby has checked the caller.
@@ -81,6 +83,12 @@ func (r *StandbyRequest) GetTokenName() string { return r.request.Header.Get(tok
 
 // GetLimits returns Request.Limits.
 func (r *StandbyRequest) GetLimits() string { return r.request.Header.Get(limitsHeader) }
+
+// GetIsolation returns Request.Isolation.
+func (r *StandbyRequest) GetIsolation() dispatch.Isolation {
+	isolation, _ := strconv.ParseUint(r.request.Header.Get(isolationHeader), 10, 8) // A standby of v0.5.0 sends none.
+	return dispatch.Isolation(isolation)
+}
 
 // GetTimeout returns Request.Timeout.
 func (r *StandbyRequest) GetTimeout() time.Duration {

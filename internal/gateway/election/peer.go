@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/wait"
 )
@@ -69,6 +70,8 @@ type Request struct {
 	TokenName string
 	// Limits encodes those of the caller's token, and is empty if it has none.
 	Limits string
+	// Isolation applies to the rows of a batch. A gateway of v0.5.0 ignores it.
+	Isolation dispatch.Isolation
 	// CheckCaller, unless it is nil, checks the caller's token against the revocations that the payer will compare with its own.
 	CheckCaller func(context.Context) error
 }
@@ -104,6 +107,7 @@ func (p *Peer) Forward(ctx context.Context, request *Request) (*Response, error)
 	header.Set(scopesHeader, strings.Join(request.Scopes, scopeSeparator))
 	header.Set(tokenNameHeader, request.TokenName)
 	header.Set(limitsHeader, request.Limits)
+	header.Set(isolationHeader, strconv.Itoa(int(request.Isolation)))
 	header.Set(timeoutHeader, strconv.FormatInt(request.Timeout.Microseconds(), 10))
 	// The digest is read first, so the check covers every revocation in it.
 	header.Set(revocationsHeader, hex.EncodeToString(newRevocationUpdate(p.revocations, nil).digest))

@@ -111,15 +111,19 @@ func newInvalidError(cause error) error {
 	return newError(http.StatusBadRequest, api.CodeInvalidRequest, cause.Error())
 }
 
-// writeError reports any error but an *api.Error as a temporary failure.
-func writeError(writer http.ResponseWriter, err error) {
+// newResponseError reports any error but an *api.Error or a panic as a temporary failure.
+func newResponseError(err error) *api.Error {
 	if errors.Is(err, recovery.ErrPanic) {
 		err = newOutcomeUnknownError(err)
 	}
-	failure, ok := errors.AsType[*api.Error](err)
-	if !ok {
-		failure = &api.Error{HTTPStatus: http.StatusServiceUnavailable, Code: api.CodeUnavailable, Message: err.Error()}
+	if failure, isResponse := errors.AsType[*api.Error](err); isResponse {
+		return failure
 	}
+	return &api.Error{HTTPStatus: http.StatusServiceUnavailable, Code: api.CodeUnavailable, Message: err.Error()}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	failure := newResponseError(err)
 	if api.IsRetryable(failure) {
 		writer.Header().Set("Retry-After", "1")
 	}

@@ -51,6 +51,7 @@ func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
 		Body:        x.body,
 		TokenName:   x.caller.TokenName,
 		Limits:      x.caller.GetLimits().Encode(),
+		Isolation:   x.attempt.Isolation,
 		CheckCaller: x.attempt.VerifyCaller,
 	}
 	// The code of a response covers its body, which the response to HEAD lacks.

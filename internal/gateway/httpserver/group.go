@@ -123,8 +123,7 @@ func (g *paymentGroup) parsePlainPayment(body []byte, decoded *transfers) bool {
 	if api.DecodeRequest(body, submitted) != nil || submitted.IsReturn() {
 		return false
 	}
-	isValid := decoded.parseRow(0, g.server.Currency, false) == nil && decoded.rows[0].ValidateNewID() == nil
-	return isValid && decoded.checkRowLimits(0, g.common.caller.GetLimits(), g.server.Currency) == nil
+	return decoded.parseRow(0, g.server.Currency, false) == nil && !decoded.isRepeatOnly(0, g.common.caller.GetLimits(), g.server.Currency)
 }
 
 func (g *paymentGroup) submitRows(ctx context.Context, term *dispatch.Term, rows []dispatch.Row, members []groupMember) {

@@ -25,17 +25,17 @@ func (g *paymentGroup) forwardPayments(ctx context.Context, route election.Route
 			g.serveAlone(ctx, current, false)
 		}
 	}
-	var outcomes []api.Outcome
+	var results []lineResult
 	mayHaveExecuted := false
 	// A pin belongs to the rows of one batch.
 	if len(requests) > 1 && g.common.attempt.Pin == (dispatch.Pin{}) {
-		outcomes, mayHaveExecuted = g.forwardBatch(ctx, route, encodedPayments)
+		results, mayHaveExecuted = g.forwardBatch(ctx, route, encodedPayments)
 	}
 	for index, request := range requests {
-		if outcomes == nil {
+		if results == nil {
 			g.serveAlone(ctx, request, mayHaveExecuted)
 		} else {
-			g.sendOutcome(request, &outcomes[index])
+			g.sendOutcome(request, results[index].outcome)
 		}
 	}
 }
@@ -46,8 +46,8 @@ func isForwardedInBatch(body []byte) bool {
 	return api.DecodeRequest(body, &submitted) == nil && !submitted.IsReturn() && !submitted.RequiresAcceptance
 }
 
-// forwardBatch makes one attempt. It returns no outcomes unless each payment has one.
-func (g *paymentGroup) forwardBatch(ctx context.Context, route election.Route, encodedPayments [][]byte) (_ []api.Outcome, mayHaveExecuted bool) {
+// forwardBatch makes one attempt. It returns no results unless each payment has an outcome.
+func (g *paymentGroup) forwardBatch(ctx context.Context, route election.Route, encodedPayments [][]byte) (_ []lineResult, mayHaveExecuted bool) {
 	buffer := newResponseBuffer()
 	x := g.common
 	x.writer = buffer
@@ -58,6 +58,9 @@ func (g *paymentGroup) forwardBatch(ctx context.Context, route election.Route, e
 	if err != nil {
 		return nil, dispatch.IsOutcomeUnknown(err)
 	}
-	outcomes, err := decodeForwardedOutcomes(&buffer.response, len(encodedPayments))
-	return outcomes, api.HasCode(err, api.CodeOutcomeUnknown)
+	if err := decodeResponseError(&buffer.response); err != nil {
+		return nil, api.HasCode(err, api.CodeOutcomeUnknown)
+	}
+	results, err := decodeForwardedLines(&x, buffer.response.Body, len(encodedPayments))
+	return results, err != nil
 }

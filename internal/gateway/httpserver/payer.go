@@ -37,7 +37,7 @@ type exchange struct {
 	// mayHaveExecuted means that an earlier run may have changed the ledger, so no response may deny an effect.
 	mayHaveExecuted bool
 	// prepareRun, unless it is nil, precedes each run of routeToPayer, once route is set.
-	prepareRun func() error
+	prepareRun func(context.Context) error
 }
 
 // identifyCaller sets the fields of x.attempt that depend on the caller's token.
@@ -45,6 +45,7 @@ func (x *exchange) identifyCaller() {
 	if x.standby != nil {
 		x.attempt.TokenName = x.standby.GetTokenName()
 		x.attempt.CheckCaller = x.standby.CheckCaller
+		x.attempt.Isolation = x.standby.GetIsolation()
 		return
 	}
 	x.attempt.TokenName = x.caller.TokenName
@@ -138,7 +139,7 @@ func (s *Server) routeToPayer(ctx context.Context, current *route, x *exchange) 
 		var mustRepeat bool
 		x.route = s.Elector.GetRoute()
 		if x.prepareRun != nil {
-			if err := x.prepareRun(); err != nil {
+			if err := x.prepareRun(ctx); err != nil {
 				return err
 			}
 		}

@@ -76,6 +76,11 @@ func (t *transfers) parseRow(index int, currency payment.Currency, isLiquidity b
 	return nil
 }
 
+// isRepeatOnly reports whether the ID of the row at index, or limits, which may be nil, let it only repeat a saved payment.
+func (t *transfers) isRepeatOnly(index int, limits *access.Limits, currency payment.Currency) bool {
+	return t.rows[index].ValidateNewID() != nil || t.checkRowLimits(index, limits, currency) != nil
+}
+
 func (s *Server) submitPayment(ctx context.Context, x *exchange) error {
 	return s.submitTransfer(ctx, x, false)
 }
@@ -169,6 +174,10 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if x.attempt.Isolation != dispatch.IsolationNone {
+		submitted.releaseBudgets = x.newBudgetRelease(releaseDecodedBytes)
+		return s.serveForwardedLines(ctx, x, submitted)
+	}
 	outcomes, err := s.executeBatch(ctx, x, submitted, releaseDecodedBytes)
 	if err == nil {
 		writeBody(x.writer, http.StatusOK, &api.BatchOutcome{Outcomes: outcomes})
@@ -178,15 +187,21 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 
 // executeBatch takes the result of admitBatch as releaseDecodedBytes.
 func (s *Server) executeBatch(ctx context.Context, x *exchange, submitted *transfers, releaseDecodedBytes func()) ([]api.Outcome, error) {
-	submitted.releaseBudgets = func() {
-		releaseDecodedBytes()
-		x.releaseBody()
-	}
+	submitted.releaseBudgets = x.newBudgetRelease(releaseDecodedBytes)
 	x.attempt.NeedsPin = x.attempt.NeedsPin && len(submitted.rows) > 1
 	return s.executeTransfers(ctx, x, submitted)
 }
 
-func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
+// newBudgetRelease returns transfers.releaseBudgets for the batch of x.
+func (x *exchange) newBudgetRelease(releaseDecodedBytes func()) func() {
+	return func() {
+		releaseDecodedBytes()
+		x.releaseBody()
+	}
+}
+
+// checkAndDispatch returns the outcomes of submitted, of which some may be reserved.
+func (s *Server) checkAndDispatch(ctx context.Context, x *exchange, submitted *transfers) ([]dispatch.Outcome, error) {
 	if err := s.enforceTokenLimits(ctx, x, submitted); err != nil {
 		return nil, err
 	}
@@ -194,7 +209,11 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 		return nil, err
 	}
 	x.attempt.FirstReports = &x.firstReports
-	results, err := s.dispatchTransfers(ctx, x, submitted)
+	return s.dispatchTransfers(ctx, x, submitted)
+}
+
+func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
+	results, err := s.checkAndDispatch(ctx, x, submitted)
 	if err == nil && hasReservation(results) {
 		// A payee decides how long this takes, and must not delay other batches.
 		if submitted.releaseBudgets != nil {

@@ -15,6 +15,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 )
 
@@ -25,11 +26,20 @@ const (
 	// as at least minLineCharge, which is about the size of its response.
 	streamWindowSize = 6 << 20
 	minLineCharge    = 256
-	// streamUploadBudget bounds the bodies that all streams hold in full.
-	streamUploadBudget = 4 * maxBatchBodySize
+	// streamUploadBudget bounds the bodies that all streams hold in full, and streamUploadShare those of one token. A caller
+	// decides how long its body is held, by the speed at which it reads the responses.
+	streamUploadBudget = 6 * maxBatchBodySize
+	streamUploadShare  = 4 * maxBatchBodySize
+	// maxStreamedLines bounds the lines of all streams that wait for the cluster. The others wait in their sockets, and
+	// leave a part of dispatch.MaxUnresolved to other requests.
+	maxStreamedLines = 64 << 10
 
-	maxGroupLines   = 2048
-	maxQueuedGroups = 1024
+	maxGroupLines = 2048
+	// Each stream has at most maxQueuedSubmissions with unwritten responses. Of those, maxRunningSubmissions have a
+	// goroutine, and so have maxSingleRequests lines.
+	maxQueuedSubmissions  = 1024
+	maxRunningSubmissions = 256
+	maxSingleRequests     = 64
 	// groupInterval is the time for which a stream that has no backlog collects lines.
 	groupInterval = 2 * time.Millisecond
 	// tokenCheckInterval bounds the time for which an idle stream outlasts its token.
@@ -39,28 +49,38 @@ const (
 var errEarlierLineFailed = newError(http.StatusServiceUnavailable, api.CodeUnavailable, "order is strict, and an earlier line has failed")
 
 // paymentStream is one request to POST /v1/payment-stream. It has three stages: a lineReader decodes lines,
-// startGroups submits those that have arrived as one batch, and writeGroups responds in order.
+// startGroups submits those that have arrived, and writeResponses responds in order.
 // See journal/payment-stream.md.
 type paymentStream struct {
-	server *Server
-	writer http.ResponseWriter
-	caller *access.Caller
-	order  api.StreamOrder
-	// timeout bounds the wait for the outcomes of each group.
+	server        *Server
+	writer        http.ResponseWriter
+	caller        *access.Caller
+	remoteAddress string
+	order         api.StreamOrder
+	// timeout bounds the wait for the outcomes of each request that the stream makes.
 	timeout time.Duration
 	// window holds the charge of each line from its decoding until its response has been written.
 	window *semaphore.Weighted
-	// intake ends when no further group may start. Its cause is io.EOF after the last line of a complete body.
+	// submissionSlots and requestSlots bound the goroutines of submissions and of single lines.
+	submissionSlots *semaphore.Weighted
+	requestSlots    chan struct{}
+	running         runningSubmissions
+	// latest is the last submission with ordered lines, or nil. Only the goroutine of startGroups uses it.
+	latest *submission
+	// intake ends when no further submission may start. Its cause is io.EOF after the last line of a complete body.
 	intake    context.Context
 	endIntake context.CancelCauseFunc
-	// writerDone is closed when writeGroups has returned.
+	// writerDone is closed when writeResponses has returned.
 	writerDone chan struct{}
 }
 
 func (s *Server) servePaymentStream(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	// A stream may end before its body, whose rest must not be read as another request.
 	writer.Header().Set("Connection", "close")
-	stream := &paymentStream{server: s, writer: writer, caller: getCaller(ctx), window: semaphore.NewWeighted(streamWindowSize)}
+	stream := &paymentStream{
+		server: s, writer: writer, caller: getCaller(ctx), remoteAddress: request.RemoteAddr, window: semaphore.NewWeighted(streamWindowSize),
+		submissionSlots: semaphore.NewWeighted(maxRunningSubmissions), requestSlots: make(chan struct{}, maxSingleRequests),
+	}
 	if err := stream.parseOptions(request); err != nil {
 		return err
 	}
@@ -68,10 +88,15 @@ func (s *Server) servePaymentStream(ctx context.Context, writer http.ResponseWri
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, fmt.Sprintf("%d payment streams are open", maxPaymentStreams))
 	}
 	defer s.paymentStreamSlots.Release(1)
-	reader := s.newLineReader(writer, request, stream.window)
+	reader := stream.newLineReader(request)
 	if request.ContentLength >= 0 && request.ContentLength <= maxBatchBodySize {
 		// A body with Content-Length may come from a proxy that stops sending at the first response, or from a library
 		// that reads none before it has sent everything.
+		share := s.getStreamUploadShare(stream.caller.TokenName)
+		if acquireInTime(ctx, share, request.ContentLength) != nil {
+			return newUploadBudgetError()
+		}
+		defer share.Release(request.ContentLength)
 		upload := &budgetedUpload{ctx: ctx, budget: s.streamUploadBytes}
 		defer upload.releaseBudget()
 		body, err := upload.receiveBody(writer, request, maxBatchBodySize)
@@ -84,6 +109,11 @@ func (s *Server) servePaymentStream(ctx context.Context, writer http.ResponseWri
 	}
 	serveDownload(request, func() (isTruncated bool) { return stream.runStages(request.Context(), reader) != nil })
 	return nil
+}
+
+func (s *Server) getStreamUploadShare(tokenName string) *semaphore.Weighted {
+	share, _ := s.streamUploadShares.LoadOrStore(tokenName, semaphore.NewWeighted(streamUploadShare))
+	return share.(*semaphore.Weighted)
 }
 
 func (p *paymentStream) parseOptions(request *http.Request) (err error) {
@@ -122,21 +152,20 @@ func (p *paymentStream) runStages(ctx context.Context, reader *lineReader) error
 	p.intake, p.endIntake = context.WithCancelCause(ctx)
 	p.writerDone = make(chan struct{})
 	lines := make(chan *streamLine, maxGroupLines)
-	groups := make(chan *lineGroup, maxQueuedGroups)
+	submissions := make(chan *submission, maxQueuedSubmissions)
 	stages.Go(func() { reader.readLines(p.intake, lines) })
 	stages.Go(func() {
-		defer close(groups)
-		p.endIntake(p.startGroups(ctx, reader, lines, groups))
+		defer close(submissions)
+		p.endIntake(recovery.Call(ctx, func() error { return p.startGroups(ctx, reader, lines, submissions) }))
 	})
-	return p.writeGroups(groups)
+	return p.writeResponses(submissions)
 }
 
 // startGroups starts a group of the lines that have arrived whenever the previous one has been accepted. It returns
 // the cause of the stream's end.
-func (p *paymentStream) startGroups(ctx context.Context, reader *lineReader, lines <-chan *streamLine, groups chan<- *lineGroup) error {
+func (p *paymentStream) startGroups(ctx context.Context, reader *lineReader, lines <-chan *streamLine, submissions chan<- *submission) error {
 	tokenChecks := time.NewTicker(tokenCheckInterval)
 	defer tokenChecks.Stop()
-	previous := newFinishedSubmission()
 	for p.intake.Err() == nil {
 		select {
 		case <-p.intake.Done():
@@ -149,20 +178,34 @@ func (p *paymentStream) startGroups(ctx context.Context, reader *lineReader, lin
 				return reader.err
 			}
 			nextStart := time.Now().Add(groupInterval)
-			group := p.startGroup(ctx, collectLines(first, lines), previous)
-			select {
-			case groups <- group:
-			case <-p.writerDone:
-				return context.Canceled
-			}
-			previous = group.last
-			if p.order != api.OrderNone {
-				<-previous.accepted
+			if err := p.startGroup(ctx, collectLines(first, lines), submissions); err != nil {
+				return err
 			}
 			if len(lines) < maxGroupLines/2 {
 				_ = wait.Sleep(p.intake, time.Until(nextStart)) // The loop checks p.intake.
 			}
 		}
+	}
+	return context.Cause(p.intake)
+}
+
+// startGroup divides lines into submissions. Once p.intake has ended, the remaining lines get no response.
+func (p *paymentStream) startGroup(ctx context.Context, lines []*streamLine, submissions chan<- *submission) error {
+	for len(lines) > 0 && p.intake.Err() == nil {
+		lineCount := p.measureSubmission(lines)
+		started, err := p.startSubmission(ctx, lines[:lineCount])
+		if err != nil {
+			return err
+		}
+		select {
+		case submissions <- started:
+		case <-p.writerDone:
+			return context.Canceled
+		}
+		if p.order != api.OrderNone {
+			<-started.accepted
+		}
+		lines = lines[lineCount:]
 	}
 	return context.Cause(p.intake)
 }
@@ -177,26 +220,49 @@ func collectLines(first *streamLine, lines <-chan *streamLine) []*streamLine {
 	return collected
 }
 
-// writeGroups writes the responses of groups and then, unless the body was complete, the cause of the stream's end.
-func (p *paymentStream) writeGroups(groups <-chan *lineGroup) error {
+// writeResponses writes the responses of submissions and then, unless the body was complete, the cause of the stream's end.
+func (p *paymentStream) writeResponses(submissions <-chan *submission) error {
 	defer close(p.writerDone)
-	for group := range groups {
-		if err := p.writeOutput(<-group.output); err != nil {
+	for current := range submissions {
+		output := <-current.output
+		if len(output) == 0 {
+			return recovery.ErrPanic
+		}
+		if err := p.writeOutput(output); err != nil {
 			return err
 		}
-		p.window.Release(group.charge)
+		p.window.Release(current.charge)
 	}
 	cause := context.Cause(p.intake)
 	if errors.Is(cause, io.EOF) {
 		return nil
+	}
+	// Lines without a response may then have had an effect.
+	if errors.Is(cause, recovery.ErrPanic) {
+		return cause
 	}
 	// The server also cancels the request when a read of its body fails.
 	if errors.Is(cause, context.Canceled) {
 		cause = errors.New("the gateway is stopping, or the body was truncated or paused for too long, as behind a proxy without full duplex")
 	}
 	failure := newLineError(cause)
+	p.auditFailure(failure)
 	failure.Message += "; the stream has ended, and its lines without a response have had no effect"
 	return p.writeOutput(api.AppendJSONLine(nil, failure))
+}
+
+// encodeResponses returns one line of JSON for each of lines, and logs the refusals among them.
+func (p *paymentStream) encodeResponses(lines []*streamLine) []byte {
+	for _, line := range lines {
+		if line.failure != nil {
+			p.auditFailure(line.failure)
+		}
+	}
+	return encodeResults(lines)
+}
+
+func (p *paymentStream) auditFailure(failure *api.LineError) {
+	p.server.auditRefusal(p.caller.TokenName, "POST "+api.PaymentStreamPath, p.remoteAddress, failure.HTTPStatus)
 }
 
 func (p *paymentStream) writeOutput(output []byte) error {

@@ -14,7 +14,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/payment"
 )
 
@@ -25,50 +28,94 @@ const discardTimeout = 500 * time.Millisecond
 // linesPerRun lines cost a gateway about 2 ms of CPU time.
 const linesPerRun = 256
 
-// streamLine is a line of a payment stream that is not blank. Its response is failure, unless that is nil, or outcome.
+// streamLine is a line of a payment stream that is not blank.
 type streamLine struct {
-	api.StreamedPayment
 	// number counts the lines of the body from 1.
 	number uint64
 	// charge is what the line holds of paymentStream.window.
-	charge  int64
-	failure *api.LineError
-	outcome *api.Outcome
+	charge    int64
+	paymentID string
+	lineResult
+
+	// The fields below are set unless the line has failed in parseLine.
+
+	// text is the payment as JSON, without a fencing token.
+	text  []byte
+	fence string
+	row   dispatch.Row
+	// isRepeatOnly is transfers.isRepeatOnly. Such a line executes nothing.
+	isRepeatOnly, isReturn, requiresAcceptance bool
 }
 
-// parseLine decodes text. defaultFence is the fencing token of a line that has none.
-func parseLine(text []byte, defaultFence string) *streamLine {
+// lineParser turns texts into lines. It is for one goroutine.
+type lineParser struct {
+	// defaultFence is the fencing token of a line that has none.
+	defaultFence string
+	currency     payment.Currency
+	// limits is that of the stream's token, and may be nil.
+	limits *access.Limits
+	// decoded and parsed are buffers.
+	decoded api.StreamedPayment
+	parsed  transfers
+}
+
+// parseLine does not keep text.
+func (p *lineParser) parseLine(text []byte) *streamLine {
 	line := &streamLine{charge: int64(max(len(text), minLineCharge))}
-	// decodeBody is fastest for an api.Payment.
-	var target any = &line.Payment
-	if bytes.Contains(text, []byte(`"fence"`)) || bytes.IndexByte(text, '\\') >= 0 {
-		target = &line.StreamedPayment
+	err := p.decodeLine(line, text)
+	if err == nil {
+		err = p.parseRow(line)
 	}
-	if err := decodeBody(text, target); err != nil {
-		line.StreamedPayment = api.StreamedPayment{}
+	if err != nil {
+		line.text = nil
 		line.failure = newLineError(err)
-		return line
-	}
-	if line.Fence == "" {
-		line.Fence = defaultFence
-	} else if _, err := parseFencingToken(line.Fence); err != nil {
-		cause := fmt.Errorf("fence is %.50q, expected %s or the value from a gateway's response", line.Fence, api.InitialFencingToken)
-		line.failure = newLineError(newInvalidError(cause))
 	}
 	return line
 }
 
-// newLineError reports any error but an *api.Error as a temporary failure.
-func newLineError(err error) *api.LineError {
-	failure, isResponse := errors.AsType[*api.Error](err)
-	if !isResponse {
-		return &api.LineError{HTTPStatus: http.StatusServiceUnavailable, Code: api.CodeUnavailable, Message: err.Error()}
+// decodeLine sets p.decoded, and paymentID, text and fence of line.
+func (p *lineParser) decodeLine(line *streamLine, text []byte) error {
+	p.decoded = api.StreamedPayment{}
+	// decodeBody is fastest for an api.Payment.
+	var target any = &p.decoded.Payment
+	mayHaveFence := bytes.Contains(text, []byte(`"fence"`)) || bytes.IndexByte(text, '\\') >= 0
+	if mayHaveFence {
+		target = &p.decoded
 	}
-	return &api.LineError{HTTPStatus: failure.HTTPStatus, Code: failure.Code, Message: failure.Message}
+	if err := decodeBody(text, target); err != nil {
+		return err
+	}
+	line.paymentID = p.decoded.ID
+	line.fence = cmp.Or(p.decoded.Fence, p.defaultFence)
+	if mayHaveFence {
+		line.text = api.AppendJSONLine(nil, &p.decoded.Payment)
+	} else {
+		line.text = bytes.Clone(text)
+	}
+	if p.decoded.Fence == "" {
+		return nil
+	}
+	if _, err := parseFencingToken(line.fence); err != nil {
+		return newInvalidError(fmt.Errorf("fence is %.50q, expected %s or the value from a gateway's response", line.fence, api.InitialFencingToken))
+	}
+	return nil
 }
 
-// encodeResponses returns one line of JSON for each of lines.
-func encodeResponses(lines []*streamLine) []byte {
+// parseRow sets the remaining fields of line from p.decoded.
+func (p *lineParser) parseRow(line *streamLine) error {
+	p.parsed = transfers{payments: append(p.parsed.payments[:0], p.decoded.Payment), rows: append(p.parsed.rows[:0], dispatch.Row{})}
+	if err := p.parsed.parseRow(0, p.currency, false); err != nil {
+		return newInvalidError(err)
+	}
+	line.row = p.parsed.rows[0]
+	line.isRepeatOnly = p.parsed.isRepeatOnly(0, p.limits, p.currency)
+	line.isReturn = p.decoded.IsReturn()
+	line.requiresAcceptance = p.decoded.RequiresAcceptance
+	return nil
+}
+
+// encodeResults returns one line of JSON for each of lines.
+func encodeResults(lines []*streamLine) []byte {
 	output := make([]byte, 0, len(lines)*api.TypicalOutcomeSize)
 	var encoder api.OutcomeEncoder
 	for _, line := range lines {
@@ -79,8 +126,8 @@ func encodeResponses(lines []*streamLine) []byte {
 		// Several lines may share one failure.
 		failure := *line.failure
 		failure.Line = line.number
-		if payment.ValidatePaymentID(line.ID) == nil {
-			failure.ID = line.ID
+		if payment.ValidatePaymentID(line.paymentID) == nil {
+			failure.ID = line.paymentID
 		}
 		output = api.AppendJSONLine(output, &failure)
 	}
@@ -89,22 +136,23 @@ func encodeResponses(lines []*streamLine) []byte {
 
 // lineReader divides the body of a payment stream into lines.
 type lineReader struct {
-	body         io.Reader
-	defaultFence string
-	window       *semaphore.Weighted
+	lineParser
+	body   io.Reader
+	window *semaphore.Weighted
 	// waitForProcessor precedes each run of linesPerRun lines.
 	waitForProcessor func(context.Context) error
 	// err is what has ended readLines. It is io.EOF after a complete body.
 	err error
 }
 
-func (s *Server) newLineReader(writer http.ResponseWriter, request *http.Request, window *semaphore.Weighted) *lineReader {
-	body := &streamBody{body: request.Body.(*upload).ReadCloser, controller: http.NewResponseController(writer), pauseTimeout: idleTimeout}
+func (p *paymentStream) newLineReader(request *http.Request) *lineReader {
+	body := &streamBody{body: request.Body.(*upload).ReadCloser, controller: http.NewResponseController(p.writer), pauseTimeout: idleTimeout}
 	// A caller that has declared a size has no reason to pause.
 	if request.ContentLength >= 0 {
 		body.pauseTimeout = bodyIdleTimeout
 	}
-	return &lineReader{body: body, defaultFence: request.Header.Get(api.FenceHeader), window: window, waitForProcessor: s.idleGate.Wait}
+	parser := lineParser{defaultFence: request.Header.Get(api.FenceHeader), currency: p.server.Currency, limits: p.caller.GetLimits()}
+	return &lineReader{lineParser: parser, body: body, window: p.window, waitForProcessor: p.server.idleGate.Wait}
 }
 
 // limitDiscarding makes readLines return within discardTimeout, once its context has ended.
@@ -119,21 +167,28 @@ func (r *lineReader) limitDiscarding() {
 func (r *lineReader) readLines(ctx context.Context, lines chan<- *streamLine) {
 	// The buffer holds the longest line with its line feed.
 	input := bufio.NewReaderSize(r.body, maxBodySize+1)
-	for number := uint64(1); r.err == nil; number++ {
+	r.err = recovery.Call(ctx, func() error { return r.sendLines(ctx, input, lines) })
+	close(lines)
+	if ctx.Err() != nil {
+		_, _ = io.Copy(io.Discard, input) // The stream has ended, whatever the error.
+	}
+}
+
+// sendLines always returns an error.
+func (r *lineReader) sendLines(ctx context.Context, input *bufio.Reader, lines chan<- *streamLine) error {
+	for number := uint64(1); ; number++ {
 		if number%linesPerRun == 0 {
 			_ = r.waitForProcessor(ctx) // sendLine checks ctx.
 		}
-		line, readError := readLine(input, r.defaultFence)
+		line, readError := r.readLine(input)
 		var sendError error
 		if line != nil {
 			line.number = number
 			sendError = r.sendLine(ctx, line, lines)
 		}
-		r.err = cmp.Or(sendError, readError)
-	}
-	close(lines)
-	if ctx.Err() != nil {
-		_, _ = io.Copy(io.Discard, input) // The stream has ended, whatever the error.
+		if err := cmp.Or(sendError, readError); err != nil {
+			return err
+		}
 	}
 }
 
@@ -151,7 +206,7 @@ func (r *lineReader) sendLine(ctx context.Context, line *streamLine, lines chan<
 
 // readLine returns nil for a blank line, and for one that a failure of the connection has truncated. It may return
 // the last line together with io.EOF.
-func readLine(input *bufio.Reader, defaultFence string) (*streamLine, error) {
+func (r *lineReader) readLine(input *bufio.Reader) (*streamLine, error) {
 	text, err := input.ReadSlice('\n')
 	isTooLong := len(bytes.TrimSuffix(text, []byte("\n"))) > maxBodySize
 	for errors.Is(err, bufio.ErrBufferFull) {
@@ -162,11 +217,11 @@ func readLine(input *bufio.Reader, defaultFence string) (*streamLine, error) {
 		return nil, err
 	case isTooLong:
 		failure := newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, fmt.Sprintf("the line has more than %d bytes", maxBodySize))
-		return &streamLine{charge: minLineCharge, failure: newLineError(failure)}, err
+		return &streamLine{charge: minLineCharge, lineResult: lineResult{failure: newLineError(failure)}}, err
 	case len(bytes.TrimLeft(text, " \t\r\n")) == 0:
 		return nil, err
 	}
-	return parseLine(text, defaultFence), err
+	return r.parseLine(text), err
 }
 
 // streamBody is a request body of any duration. Only its pauses have a timeout.
@@ -179,13 +234,22 @@ type streamBody struct {
 	hasFinalDeadline bool
 }
 
-func (b *streamBody) Read(buffer []byte) (int, error) {
+// setPauseDeadline does nothing after setFinalTimeout.
+func (b *streamBody) setPauseDeadline(deadline time.Time) {
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if !b.hasFinalDeadline {
-		_ = b.controller.SetReadDeadline(time.Now().Add(b.pauseTimeout)) // It fails only if the connection is closed.
+		_ = b.controller.SetReadDeadline(deadline) // It fails only if the connection is closed.
 	}
-	b.mutex.Unlock()
+}
+
+func (b *streamBody) Read(buffer []byte) (int, error) {
+	b.setPauseDeadline(time.Now().Add(b.pauseTimeout))
 	count, err := b.body.Read(buffer)
+	// In HTTP/2 a deadline closes the body even between reads, while the gateway itself has paused.
+	if err == nil {
+		b.setPauseDeadline(time.Time{})
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = fmt.Errorf("the body was truncated, or paused for %v: %w", b.pauseTimeout, err)
 	}

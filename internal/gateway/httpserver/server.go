@@ -14,6 +14,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -134,6 +135,9 @@ type Server struct {
 
 	paymentStreamSlots *semaphore.Weighted
 	streamUploadBytes  *uploadBudget
+	// streamUploadShares maps the name of a token to a *semaphore.Weighted of size streamUploadShare.
+	streamUploadShares sync.Map
+	streamedLines      *semaphore.Weighted
 
 	loggedDecisions loggedDecisions
 	// knownDay is a payment.Date that the business day has reached, or 0.
@@ -171,6 +175,7 @@ func Listen(config Config) (*Server, error) {
 
 		paymentStreamSlots: semaphore.NewWeighted(maxPaymentStreams),
 		streamUploadBytes:  newUploadBudget(streamUploadBudget),
+		streamedLines:      semaphore.NewWeighted(maxStreamedLines),
 	}
 	server.poller, err = server.newPoller()
 	if err != nil {

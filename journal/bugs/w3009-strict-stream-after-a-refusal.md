@@ -1,0 +1,6 @@
+# W3009: a strict stream paid the lines after a refused one
+
+An independent test of the gateway sent a `duplicate_id` or an `expired_date` with `order=strict`, and up to 2,301 later lines settled. A group was held back only for a refusal that needs a record,
+and these need none. The dispatcher now ends a strict submission with the first row that may be refused. [H3205](h3205-stream-lines-as-batches.md) has the design and the cost.
+
+Tests: `TestStrictPaymentStreamStopsAtItsFirstRefusal` and, for the valid case, `TestStrictPaymentStreamContinuesAfterLinesThatMightBeRefused`.
