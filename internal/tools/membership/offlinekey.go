@@ -15,6 +15,8 @@ import (
 const (
 	// voteLifetime is the time between the preparation of a vote and its expiry.
 	voteLifetime = 7 * 24 * time.Hour
+	// maxSignerClockLag is the time by which the clock of the offline machine may trail that of the server.
+	maxSignerClockLag = time.Hour
 	// noOfflineKey stands for the zero key in arguments and descriptions.
 	noOfflineKey = "none"
 )

@@ -86,8 +86,13 @@ func (f *VoteFile) Describe() string {
 		f.Number, f.Epoch, f.ExpiresAt.ToTime().Format(time.RFC3339))
 }
 
-// Sign sets the signature of key.
+// Sign sets the signature of key. It bounds the expiry by this machine's clock, since a compromised server may have chosen it.
 func (f *VoteFile) Sign(key ed25519.PrivateKey) error {
+	now := time.Now()
+	if f.ExpiresAt > protocol.Timestamp(now.Add(voteLifetime+maxSignerClockLag).UnixNano()) {
+		return fmt.Errorf("the vote expires at %s, expected at most %v after this machine's time %s; check its clock, and prepare the vote again",
+			f.ExpiresAt.ToTime().Format(time.RFC3339), voteLifetime, now.UTC().Format(time.RFC3339))
+	}
 	if actual := config.GetPublicKey(key); actual != config.Hex32(f.PublicKey) {
 		return fmt.Errorf("the governance key is %s, but the vote needs %s", actual, config.Hex32(f.PublicKey))
 	}

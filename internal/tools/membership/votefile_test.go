@@ -2,14 +2,28 @@ package membership
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/pem"
 	"strings"
 	"testing"
+	"time"
 	"unicode"
 
 	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/protocol/signing"
+	"mirova.example/viewsync/internal/testing/require"
 )
+
+func TestVoteIsSignedOnlyIfItExpiresWithinItsLifetime(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	for lifetime, isSigned := range map[time.Duration]bool{time.Minute: true, voteLifetime + time.Minute: true, voteLifetime + 2*time.Hour: false, 500 * voteLifetime: false} {
+		file := &VoteFile{PublicKey: signing.PublicKey(key[ed25519.SeedSize:])}
+		file.ExpiresAt = protocol.Timestamp(time.Now().Add(lifetime).UnixNano())
+		require.Equal(t, file.Sign(key) == nil, isSigned)
+		require.Equal(t, file.Signature != signing.Signature{}, isSigned)
+	}
+}
 
 func FuzzParseVoteFile(f *testing.F) {
 	for kind := range governance.KindOfflineKey + 2 {
