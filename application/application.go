@@ -103,6 +103,8 @@ type PreciseTimeUser interface {
 type Epoch struct {
 	Number  int
 	Version int
+	// BaseSequence is the last block of the previous epoch, whose snapshot includes the changes of BeginEpoch, or 0.
+	BaseSequence uint64
 	// MemberCount counts past and present members. A member keeps its number.
 	MemberCount int
 	// RetiredMembers lists those that have left for good, in ascending order.

@@ -57,6 +57,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [The offline governance key](governance-key.md)
 - [Older programs](older-programs.md)
 - [The rest of protocol version 5](protocol-version-5.md)
+- [Protocol version 6](protocol-version-6.md)
 
 ## Storage and history
 

@@ -11,7 +11,7 @@ import (
 // AcceptanceVersion is the first protocol version that has reservations, settlement accounts and AppendReadPosition.
 const AcceptanceVersion = 5
 
-// MaxAcceptanceTime bounds the time from the block of a transfer that requires acceptance until its deadline.
+// MaxAcceptanceTime bounds the time from the signing of a transfer that requires acceptance until its deadline.
 const MaxAcceptanceTime = time.Minute
 
 // The kinds of instruction of AcceptanceVersion.

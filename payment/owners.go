@@ -59,7 +59,7 @@ type BankCodeOwner struct {
 	IsMapped bool
 	// HasSeveralAccounts means that Code can never be mapped.
 	HasSeveralAccounts bool
-	// FirstAccountHash is HashAccountID of the first account under Code, or 0 if there is none.
+	// FirstAccountHash is HashAccountID of the first account under Code, or 0 if there is none. See also AccountDigest.
 	FirstAccountHash uint32
 }
 

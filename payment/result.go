@@ -83,7 +83,8 @@ const (
 	ReasonPayeeOffline
 	// ReasonReservationLimit means that the payer has as many reservations as it may.
 	ReasonReservationLimit
-	// ReasonInvalidDeadline means that the payment requires acceptance, and expires over MaxAcceptanceTime after its block.
+	// ReasonInvalidDeadline means that the payment requires acceptance, and expires over MaxAcceptanceTime after its block. From
+	// protocol version 6, the ledger adds 10 s for the age of the block's time.
 	ReasonInvalidDeadline
 	// ReasonNotReserved means that the member has no such reservation, or none any more.
 	ReasonNotReserved

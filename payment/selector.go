@@ -16,6 +16,8 @@ type SettledPayment struct {
 	Member, CreditorMember int
 	// Day is the business day on which it executed, or 0 under protocol version 1.
 	Day Date
+	// ReservationSequence is the block that reserved the payment, or 0 if it settled at once.
+	ReservationSequence uint64
 	// Sealed is the instruction while Transfer lacks the fields of its envelope.
 	Sealed string
 	// BankCodes marks the accounts of Transfer whose IBANs OpenEnvelope could not read.
@@ -75,6 +77,18 @@ type Selector struct {
 	Reference string
 	// Date is the payment's settlement date, or the business day on which it executed.
 	Date Date
+	// DateBlocks, which a gateway sets, holds the blocks of the business day Date. Date then also matches a payment that was
+	// reserved on that day, as the document of the reservation states.
+	DateBlocks BlockRange
+}
+
+// BlockRange holds the blocks from FirstSequence to LastSequence.
+type BlockRange struct{ FirstSequence, LastSequence uint64 }
+
+func (s *Selector) matchesDate(settled *SettledPayment) bool {
+	reservation := settled.ReservationSequence
+	isReservedOnDate := reservation != 0 && s.DateBlocks.FirstSequence <= reservation && reservation <= s.DateBlocks.LastSequence
+	return isUnsetOrEqual(s.Date, settled.Transfer.Date) || s.Date == settled.Day || isReservedOnDate
 }
 
 // Validate returns a *FieldError unless the selector can name a payment.
@@ -143,7 +157,7 @@ func (s *Selector) Matches(settled *SettledPayment) bool {
 	}
 	return isUnsetOrEqual(expected.UETR, actual.UETR) && isUnsetOrEqual(s.TransactionID, cmp.Or(actual.TransactionID, actual.ID)) &&
 		isUnsetOrEqual(s.InstructionID, actual.InstructionID) && isUnsetOrEqual(s.EndToEndID, actual.EndToEndID) &&
-		(isUnsetOrEqual(s.Date, actual.Date) || s.Date == settled.Day)
+		s.matchesDate(settled)
 }
 
 func (s *Selector) matchesPositionMemberAndAmount(settled *SettledPayment) bool {

@@ -13,6 +13,14 @@ const (
 	creditorIBANNumber = 0x09
 )
 
+// From protocol version 6, AppendSetSettlementAccount has ReasonAccountLimit beyond these limits and MaxListedBankCodes.
+const (
+	// MaxMappingMoves bounds the settlement accounts of one bank code that its owner replaces within the duplicate window.
+	MaxMappingMoves = 32
+	// MaxUnassignedMappings bounds the unassigned bank codes that one member of a trial cluster maps.
+	MaxUnassignedMappings = 256
+)
+
 var errInvalidBankCode = &FieldError{Field: "code", Problem: "is not a country code and that country's bank identifier, such as DE37040044 or GBNWBK"}
 
 // AppendSetSettlementAccount appends an instruction after which transfers from and to the IBANs under a bank code of the

@@ -105,7 +105,9 @@ func TestCancellationPassesTheChecksOfItsPayment(t *testing.T) {
 		payer.requireRedirect("/v1/payments", early)
 		cluster.advanceDays(1)
 		payer.waitUntilReady()
-		require.Equal(t, payer.cancelPayment(dated, http.StatusConflict, "expired_date").Status, api.StatusUnknown)
+		if cluster.directories[0].Cluster.FormatVersion < int(protocol.Version6) {
+			require.Equal(t, payer.cancelPayment(dated, http.StatusConflict, "expired_date").Status, api.StatusUnknown)
+		}
 		cluster.requireTotalPaid(100)
 	})
 }

@@ -155,9 +155,8 @@ func TestMovedBankCodeKeepsItsMappingUntilTheNewMemberSetsOne(t *testing.T) {
 	require.Equal(t, previous.listPayments()[0].Creditor+" "+next.listPayments()[1].Creditor, britishIBAN+" "+britishIBAN)
 
 	fromIBAN := api.Payment{ID: "r1", Amount: "1", Purpose: "return", Original: &api.Original{ID: "before"}}
-	fromAccount := fromIBAN
-	fromAccount.ID, fromAccount.Debtor = "r2", getAccountID(1)
-	previous.requireOutcomes("not_authorized settled", fromIBAN, fromAccount)
+	previous.requireSettled(fromIBAN)
+	require.Equal(t, previous.getBalance(getAccountID(1))+" "+next.getBalance(getAccountID(2)), "10000000.00 10000001.00")
 }
 
 func TestRefusedSettlementAccounts(t *testing.T) {

@@ -17,7 +17,9 @@ func (e *Executor) beginEpoch(committee *protocol.Committee) error {
 		defer e.state.governance.BeginEpoch(e.getGovernanceContext(), previous)
 	}
 	e.state.keys = append(e.state.keys, make([]keyState, len(committee.ClientKeys)-len(e.state.keys))...)
-	epoch := application.Epoch{Number: int(committee.Epoch), Version: int(committee.Version), MemberCount: committee.MemberCount()}
+	epoch := application.Epoch{
+		Number: int(committee.Epoch), Version: int(committee.Version), BaseSequence: uint64(e.state.sequence), MemberCount: committee.MemberCount(),
+	}
 	for id, member := range committee.Members {
 		if member.Role == protocol.RoleRetired {
 			epoch.RetiredMembers = append(epoch.RetiredMembers, id)

@@ -63,7 +63,7 @@ func TestExecutorFollowsTheCommitteeThroughASnapshot(t *testing.T) {
 	requireEqual(t, app.request.Context, application.Context{Sequence: 1, Version: 1})
 	f.endEpoch()
 	requireEqual(t, app.epochs[1], application.Epoch{
-		Number: 1, Version: 2, MemberCount: 4, Keys: []application.Key{{IsRetired: true, LastSequence: 1}, {Member: 2}, {Member: 3}},
+		Number: 1, Version: 2, BaseSequence: 2, MemberCount: 4, Keys: []application.Key{{IsRetired: true, LastSequence: 1}, {Member: 2}, {Member: 3}},
 	})
 	first := f.executeAt(100, newRequest(1, 1, 1, 0, 1))[0]
 	requireEqual(t, first.Time.ToTime().Unix(), int64(100))

@@ -29,6 +29,15 @@ func (s *Service) isIncomingReservation(entry *query.Entry) bool {
 
 // FindTransfers sets the Transfer of each decision that names a reserved payment which the member may end with that verdict.
 func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decision) error {
+	return s.findTransfers(ctx, decisions, s.config.Statements.NewPaymentReader(false))
+}
+
+// entryReader reads the entries of blocks, or those that concern the member.
+type entryReader interface {
+	ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error)
+}
+
+func (s *Service) findTransfers(ctx context.Context, decisions []payment.Decision, reader entryReader) error {
 	missing := map[protocol.Sequence][]*payment.Decision{}
 	for index := range decisions {
 		decision := &decisions[index]
@@ -51,7 +60,6 @@ func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decisio
 		return errHistoryBusy
 	}
 	defer s.historySlots.Release(1)
-	reader := s.config.Statements.NewPaymentReader(false)
 	for _, sequence := range slices.Sorted(maps.Keys(missing)) {
 		if sequence > head.Sequence {
 			break

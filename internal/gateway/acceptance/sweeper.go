@@ -114,6 +114,12 @@ func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.P
 	if err := s.FindTransfers(ctx, releases); err != nil {
 		return err
 	}
+	// A reservation that the member has inherited with a former member's accounts is not among its own entries.
+	if !s.config.Reader.IsParticipant() {
+		if err := s.findTransfers(ctx, releases, s.config.Reader); err != nil {
+			return err
+		}
+	}
 	known, _ := selectKnown(releases)
 	_, err := s.submitDecisions(ctx, known)
 	return err

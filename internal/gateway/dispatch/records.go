@@ -33,8 +33,13 @@ func newRecordRow(refusal []byte) Row { return Row{data: refusal, kind: payment.
 
 // newRefusal returns a record that is undated only if the row is, because the rebuild of an outbox needs the block of an
 // undated record for ever. It is kept while the row could execute, unless that has a future date; see Pin.BusinessDay.
+// The record of a cancellation with a future date is also undated, since a dated one could expire before that date.
 func (r *Row) newRefusal(reason payment.Reason) payment.Refusal {
-	return payment.Refusal{Subject: r.subjects[0], Reason: reason, Digest: r.getDigest(), Date: r.date}
+	refusal := payment.Refusal{Subject: r.subjects[0], Reason: reason, Digest: r.getDigest(), Date: r.date}
+	if r.isCancellation && reason == payment.ReasonFutureDate {
+		refusal.Date = 0
+	}
+	return refusal
 }
 
 // FinalizeRefusals ensures that no earlier request executes a row whose outcome is a refusal. A row that another

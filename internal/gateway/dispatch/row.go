@@ -63,6 +63,8 @@ type Row struct {
 	kind          payment.Kind
 	// isLiquidity marks a funding or a defunding.
 	isLiquidity bool
+	// isCancellation marks the row of a request that cancels it.
+	isCancellation bool
 	// isCompact marks a transfer with a field that needs payment.CompactVersion.
 	isCompact bool
 	expiresAt payment.Deadline

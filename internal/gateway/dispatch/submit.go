@@ -49,6 +49,7 @@ func (t *Term) cancelRows(ctx context.Context, rows []Row, attempt *Attempt) ([]
 	version := uint8(t.config.GetVersion())
 	for index := range rows {
 		row := &rows[index]
+		row.isCancellation = true
 		row.returnTerms = nil
 		if row.data != nil {
 			row.data, _ = payment.AppendCancellation(nil, row.data, version) // The row is a valid transfer.

@@ -15,6 +15,7 @@ import (
 var mappingFailures = map[payment.Reason]string{
 	payment.ReasonBankCodeNotOwned: "the bank code is not assigned to this member; the motion bank-code assigns it",
 	payment.ReasonBankCodeInUse:    "an account other than settlement_account exists under the bank code",
+	payment.ReasonAccountLimit:     "the bank code has moved too often within the duplicate window, or too many codes are mapped",
 	payment.ReasonAccountClosed:    "settlement_account is closed",
 	payment.ReasonAmbiguousAccount: "settlement_account matches several accounts; give the exact ID",
 }

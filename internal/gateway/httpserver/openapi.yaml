@@ -496,7 +496,8 @@ paths:
       description: |
         The IBANs need no opening, and only the payer and the payee see them. The response takes about two seconds, in which
         the other gateways learn of the change. A mapping can be changed, but never removed. It fails with unknown_account,
-        account_closed, ambiguous_account, bank_code_not_owned, or bank_code_in_use if another account exists under the code.
+        account_closed, ambiguous_account, bank_code_not_owned, account_limit, or bank_code_in_use if another account exists
+        under a code that is not yet mapped.
       parameters:
         - name: code
           in: path

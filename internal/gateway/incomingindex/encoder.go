@@ -47,7 +47,7 @@ func (e *recordEncoder) encodeEntries(entries []query.Entry, day payment.Date) [
 
 // selectRecord reports whether the index holds e.stored. If so, it sets e.transfer and the record's keyMask.
 func (e *recordEncoder) selectRecord() bool {
-	creditorMember, isSettled := decodeSettledInstruction(&e.stored.entry, &e.transfer)
+	creditorMember, _, isSettled := decodeSettledInstruction(&e.stored.entry, &e.transfer)
 	switch {
 	case !isSettled:
 		return false

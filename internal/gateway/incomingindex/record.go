@@ -16,19 +16,19 @@ const MaxPaymentsPerIdentifier = 1024
 var errNotSettled = errors.New("the record is not a settled transfer")
 
 // decodeSettledInstruction decodes entry into instruction, and reports whether it is a settled transfer.
-func decodeSettledInstruction(entry *query.Entry, instruction *payment.Instruction) (creditorMember int, isSettled bool) {
+func decodeSettledInstruction(entry *query.Entry, instruction *payment.Instruction) (creditorMember int, reservationSequence uint64, isSettled bool) {
 	result, err := payment.DecodeResult(entry.Result)
 	if err != nil || result.Reason != payment.ReasonNone {
-		return 0, false
+		return 0, 0, false
 	}
-	return result.CreditorMember, instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer
+	return result.CreditorMember, result.Decided.Reservation.Sequence, instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer
 }
 
 // DecodeSettled returns the transfer that entry settled on day, or nil. The result shares no memory with entry.
 func DecodeSettled(entry *query.Entry, day payment.Date) *payment.SettledPayment {
 	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(instruction)
-	creditorMember, isSettled := decodeSettledInstruction(entry, instruction)
+	creditorMember, reservationSequence, isSettled := decodeSettledInstruction(entry, instruction)
 	if !isSettled {
 		return nil
 	}
@@ -39,7 +39,7 @@ func DecodeSettled(entry *query.Entry, day payment.Date) *payment.SettledPayment
 	return &payment.SettledPayment{
 		Sealed:   sealed,
 		Transfer: instruction.CopyTransfer(), Sequence: uint64(entry.Sequence), Index: entry.Index,
-		Member: int(entry.Member), CreditorMember: creditorMember, Day: day,
+		Member: int(entry.Member), CreditorMember: creditorMember, Day: day, ReservationSequence: reservationSequence,
 	}
 }
 
@@ -114,7 +114,7 @@ func listKeys(value []byte) ([]string, error) {
 	}
 	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(instruction)
-	if _, isSettled := decodeSettledInstruction(&stored.entry, instruction); !isSettled {
+	if _, _, isSettled := decodeSettledInstruction(&stored.entry, instruction); !isSettled {
 		return nil, errNotSettled
 	}
 	var list keyList

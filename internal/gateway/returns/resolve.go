@@ -77,6 +77,9 @@ func (e *execution) resolveReturns(ctx context.Context, returns []*submission) e
 		}
 		return true
 	})
+	if err := e.addDateBlocks(ctx, selectors, view); err != nil {
+		return err
+	}
 	originals, err := e.findOriginals(ctx, selectors, view)
 	for index, original := range originals {
 		if e.isHiddenByPin(original.Payment) {

@@ -37,6 +37,7 @@ type Resolver struct {
 	Config
 	limits    *limits
 	positions positionCache
+	dayBlocks dayBlocksCache
 }
 
 // NewResolver returns a resolver. The caller runs the indexes in config.

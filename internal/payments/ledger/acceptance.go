@@ -8,6 +8,17 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+// maxBlockTimeLag is the age that the time of a block can have with the default timeouts, under any leader.
+const maxBlockTimeLag = 10 * time.Second
+
+// getLatestDeadline returns the latest deadline of a payment that requires acceptance, in a block with blockTime.
+func (s *state) getLatestDeadline(blockTime time.Time) time.Time {
+	if s.version >= versionDeadlineTolerance {
+		blockTime = blockTime.Add(maxBlockTimeLag)
+	}
+	return blockTime.Add(payment.MaxAcceptanceTime)
+}
+
 // getReservationLimit returns the number of reservations that payer may have.
 func (s *state) getReservationLimit(payer int) int {
 	if s.isParticipant(payer) {
@@ -21,7 +32,7 @@ func (s *state) getReservationLimit(payer int) int {
 func (ledger *Ledger) applyAcceptanceMode(request *application.Request, transfer *resolvedTransfer) payment.Reason {
 	s := ledger.state
 	switch mode := s.reservations.getMember(int(transfer.creditorMember)).mode; {
-	case time.UnixMilli(int64(transfer.expiresAt)).After(request.Time.Add(payment.MaxAcceptanceTime)):
+	case time.UnixMilli(int64(transfer.expiresAt)).After(s.getLatestDeadline(request.Time)):
 		return payment.ReasonInvalidDeadline
 	case mode == payment.AcceptanceAutomatic:
 		return payment.ReasonNone
@@ -45,7 +56,7 @@ func (ledger *Ledger) applyAcceptanceMode(request *application.Request, transfer
 func (ledger *Ledger) executeDecision(request *application.Request, index int) payment.Result {
 	s := ledger.state
 	decision, _ := payment.DecodeDecision(request.Instructions[index]) // Decode has validated it.
-	payer, reserved := s.reservations.findUndecided(request.Member, &decision)
+	payer, reserved := s.findUndecided(request.Member, &decision)
 	if reserved == nil {
 		return payment.Result{Reason: payment.ReasonNotReserved}
 	}
@@ -85,6 +96,9 @@ func (ledger *Ledger) executeDecision(request *application.Request, index int) p
 	if hasPayerLeft {
 		own.outgoing.removeValue(decision.Reservation)
 		return result
+	}
+	if reserved.isDated {
+		s.retainPartition(payer, decision.Reservation.Sequence)
 	}
 	reserved.outcome = outcome
 	own.decided.appendValue(reserved.getDecisionPosition(), decision.Reservation)
@@ -168,7 +182,13 @@ func (s *state) readPosition(member int) payment.Result {
 	if position.IncomingCount > 0 {
 		position.OldestIncomingSequence = own.incoming.keys[0].sequence
 	}
-	return payment.Result{Today: s.calendar.Today, Balance: totals.Closing, ReservedAmount: own.outgoingAmount, Position: position}
+	reservedAmount := own.outgoingAmount
+	for _, former := range s.listFormerPayers(member) {
+		inherited := s.reservations.getMember(former)
+		position.OutgoingCount += uint32(inherited.outgoing.getLength())
+		reservedAmount += inherited.outgoingAmount
+	}
+	return payment.Result{Today: s.calendar.Today, Balance: totals.Closing, ReservedAmount: reservedAmount, Position: position}
 }
 
 func getSaturatedNetPosition(totals *payment.MemberDay) int64 {

@@ -30,7 +30,7 @@ type bankCodeUse struct {
 	FirstAccount uint32
 	// HasSeveralOwners is set once an account has had another owner than FirstAccount.
 	HasSeveralOwners bool
-	// SettlementAccount is valid if IsMapped is set. No other account is then under the code.
+	// SettlementAccount is valid if IsMapped is set. At most one account, its first settlement account, is then under the code.
 	IsMapped          bool
 	SettlementAccount uint32
 }
@@ -39,8 +39,10 @@ const severalAccountsCount = 2
 
 // bankCodeTable holds each bank code that has an account or a settlement account, from versionAcceptance.
 type bankCodeTable struct {
-	// uses is in order of code.
-	uses []bankCodeUse
+	// uses is in order of code. addedUses holds the codes that listUses has yet to merge into it, since an insertion
+	// would move all later ones.
+	uses      []bankCodeUse
+	addedUses map[paddedBankCode]bankCodeUse
 	// mappedCount of them have a settlement account.
 	mappedCount int
 	// hasOtherIDs is payment.BankCodeListing.HasOtherIDs.
@@ -59,22 +61,50 @@ func (t *bankCodeTable) getUse(code paddedBankCode) bankCodeUse {
 	if index, exists := t.searchCode(code); exists {
 		return t.uses[index]
 	}
+	if use, exists := t.addedUses[code]; exists {
+		return use
+	}
 	return bankCodeUse{Code: code}
 }
 
+// setUse needs a use that has an account or a settlement account.
 func (t *bankCodeTable) setUse(use bankCodeUse) {
-	index, exists := t.searchCode(use.Code)
-	if !exists {
-		t.uses = slices.Insert(t.uses, index, bankCodeUse{})
+	previous := t.getUse(use.Code)
+	if use == previous {
+		return
 	}
-	if use.IsMapped && !t.uses[index].IsMapped {
+	if use.IsMapped && !previous.IsMapped {
 		t.mappedCount++
 	}
-	if t.uses[index] != use {
+	t.encoded = nil
+	t.ownerChangeCount++
+	if index, exists := t.searchCode(use.Code); exists {
 		t.uses[index] = use
-		t.encoded = nil
-		t.ownerChangeCount++
+		return
 	}
+	if t.addedUses == nil {
+		t.addedUses = map[paddedBankCode]bankCodeUse{}
+	}
+	t.addedUses[use.Code] = use
+}
+
+func compareUses(a, b bankCodeUse) int { return bytes.Compare(a.Code[:], b.Code[:]) }
+
+// listUses returns all entries in order of code.
+func (t *bankCodeTable) listUses() []bankCodeUse {
+	if len(t.addedUses) == 0 {
+		return t.uses
+	}
+	merged := make([]bankCodeUse, 0, len(t.uses)+len(t.addedUses))
+	for _, added := range slices.SortedFunc(maps.Values(t.addedUses), compareUses) {
+		index, _ := t.searchCode(added.Code)
+		merged = append(merged, t.uses[:index]...)
+		merged = append(merged, added)
+		t.uses = t.uses[index:]
+	}
+	t.uses = append(merged, t.uses...)
+	t.addedUses = nil
+	return t.uses
 }
 
 // isMappedIBAN reports whether id is a valid IBAN whose bank code has a settlement account.
@@ -133,7 +163,7 @@ func (o accountOwners) scanBankCodes() (scanned bankCodeTable) {
 			uses[code] = use
 		}
 	}
-	scanned.uses = slices.SortedFunc(maps.Values(uses), func(a, b bankCodeUse) int { return bytes.Compare(a.Code[:], b.Code[:]) })
+	scanned.uses = slices.SortedFunc(maps.Values(uses), compareUses)
 	return scanned
 }
 
@@ -159,10 +189,11 @@ func (o accountOwners) scanBankCodePage(page int) bankCodePage {
 
 func (t *bankCodeTable) appendEncoding(buffer []byte) []byte {
 	if t.encoded == nil {
-		t.encoded = binary.LittleEndian.AppendUint32(appendValue(nil, t.hasOtherIDs), uint32(len(t.uses)))
+		uses := t.listUses()
+		t.encoded = binary.LittleEndian.AppendUint32(appendValue(nil, t.hasOtherIDs), uint32(len(uses)))
 		// Execution waits for this loop, which appendList would run by reflection.
-		for index := range t.uses {
-			use := &t.uses[index]
+		for index := range uses {
+			use := &uses[index]
 			t.encoded = binary.LittleEndian.AppendUint32(append(append(t.encoded, use.Code[:]...), use.AccountCount), use.FirstAccount)
 			t.encoded = binary.LittleEndian.AppendUint32(appendValue(appendValue(t.encoded, use.HasSeveralOwners), use.IsMapped), use.SettlementAccount)
 		}

@@ -93,6 +93,7 @@ func (s *state) advanceCalendar(block *application.Context) {
 	for member := range s.payers {
 		s.payers[member].dropPartitions(c.Cutoff)
 	}
+	s.formerMappings.dropMappings(c.Cutoff)
 }
 
 func (s *state) closeDay(lastSequence uint64, closeTime time.Time) {

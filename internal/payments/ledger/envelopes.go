@@ -17,15 +17,28 @@ func (s *state) getKeyHolder(number payment.KeyNumber) int {
 	return int(key.Member)
 }
 
-// hasWrongEnvelopeKey reports whether a transfer has an envelope that is not from a key of payer to one of payee. A retired
-// key is accepted, because a rotation hands it over to the next one. That of a participant as the payee is not: no epoch
-// announces its new key, so only the refusal makes a payer read it.
+// indexLatestKeys sets payer.latestKey from s.keys.
+func (s *state) indexLatestKeys() {
+	for number, key := range s.keys {
+		s.payers[key.Member].latestKey = payment.KeyNumber(number)
+	}
+}
+
+// isSupersededKey reports whether payee has a later key than number. It may have lost the earlier one, or that may have leaked.
+func (s *state) isSupersededKey(number payment.KeyNumber, payee int) bool {
+	if s.isParticipant(payee) {
+		return number.GetGeneration() < s.getGeneration(payee)
+	}
+	return s.version >= versionLatestKeys && number < s.payers[payee].latestKey
+}
+
+// hasWrongEnvelopeKey reports whether a transfer has an envelope that is not from a key of payer to the latest one of payee.
 func (s *state) hasWrongEnvelopeKey(envelope *payment.Envelope, payer, payee int) bool {
 	if envelope.State == payment.EnvelopeAbsent {
 		return false
 	}
-	isStale := envelope.RecipientKey.GetGeneration() < s.getGeneration(payee)
-	return s.getKeyHolder(envelope.SenderKey) != payer || s.getKeyHolder(envelope.RecipientKey) != payee || isStale
+	hasKeysOfBoth := s.getKeyHolder(envelope.SenderKey) == payer && s.getKeyHolder(envelope.RecipientKey) == payee
+	return !hasKeysOfBoth || s.isSupersededKey(envelope.RecipientKey, payee)
 }
 
 // mayHoldKey reports whether key belongs to member, or to a former member whose accounts it owns.
@@ -81,6 +94,8 @@ func (ledger *Ledger) queryEnvelopes(member int, kind payment.Kind, query []byte
 		return ledger.queryOwners(query)
 	case kind == payment.KindQueryBankCodes:
 		return ledger.queryBankCodes(query)
+	case ledger.state.version >= versionAccountDigests && payment.IsQueryAccountDigests(query):
+		return ledger.queryAccountDigests()
 	}
 	return nil
 }

@@ -43,9 +43,15 @@ func (ledger *Ledger) executeInstruction(request *application.Request, index int
 		ledger.resolveWithBankCodes(request.Member, instruction, &debtor, &creditor, &transfer)
 		ledger.settleTransfer(request, &transfer, &result)
 	}
+	ledger.finishTransfer(request, &result, s.isRecordDated(instruction))
+}
+
+// isRecordDated reports whether the record of instruction expires with the duplicate window.
+func (s *state) isRecordDated(instruction *payment.Instruction) bool {
 	// A gateway of version 2 dates every return, although its caller may rely on an ID that never expires.
 	isUndatedReturn := instruction.IsVersion2Return() && s.version >= versionUndatedReturns
-	ledger.finishTransfer(request, &result, instruction.Date != 0 && !isUndatedReturn)
+	isUndatedCancellation := instruction.IsCancellation && !instruction.IsExpiry && s.version >= versionUndatedCancellations
+	return instruction.Date != 0 && !isUndatedReturn && !isUndatedCancellation
 }
 
 // executeUnrecorded executes an instruction that is neither a transfer nor a refusal.
@@ -67,9 +73,9 @@ func (ledger *Ledger) executeUnrecorded(request *application.Request, index int,
 	case payment.KindDecision:
 		return ledger.executeDecision(request, index)
 	case payment.KindSetAcceptance, payment.KindSetSettlementAccount:
-		return payment.Result{Reason: ledger.applySetting(request.Member, request.Instructions[index])}
+		return payment.Result{Reason: ledger.applySetting(request, index, request.Instructions[index])}
 	case payment.KindSequencedSetting:
-		return payment.Result{Reason: ledger.applySequencedSetting(&request.Context, request.Instructions[index])}
+		return payment.Result{Reason: ledger.applySequencedSetting(request, index)}
 	default:
 		return ledger.executeRead(&request.Context, request.Session, instruction)
 	}
@@ -196,7 +202,7 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 		return ledger.state.queryLiquidity(caller.Member, instruction.Sequence), nil
 	}
 	if reservationQuery, isValid := payment.DecodeReservationQuery(query); isValid {
-		return ledger.state.reservations.queryReservations(caller.Member, reservationQuery), nil
+		return ledger.state.queryReservations(caller.Member, reservationQuery), nil
 	}
 	if reservations, isValid := payment.DecodeOutcomeQuery(query); isValid {
 		return ledger.state.reservations.queryOutcomes(caller.Member, reservations), nil

@@ -41,9 +41,19 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	s.liquidity.evictRecords(&s.calendar, s.version >= versionLiquidityFilters)
 }
 
+// hidesLiquidityFrom reports whether member may not learn the fundings and defundings of others. A participant can never
+// be the settlement agent, so it has none to repeat.
+func (s *state) hidesLiquidityFrom(member int) bool {
+	return s.version >= versionPrivateLiquidity && s.isParticipant(member)
+}
+
 // admitLiquidity returns the refusal of candidate, which uses up no ID, or a result with ReasonNone.
 func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment.Result {
+	// A record in this member's outbox would hide the outcome that the agent gets for the same transfer later.
+	notAuthorized := payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}
 	switch held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); {
+	case s.hidesLiquidityFrom(int(candidate.Agent)):
+		return notAuthorized
 	case held != nil && held.Content == candidate.Content:
 		first := held.getOutcome()
 		if s.version >= versionLiquidityFilters {
@@ -55,8 +65,7 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment
 	case s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff):
 		return payment.Result{Reason: payment.ReasonExpiredDate}
 	case !isAgent:
-		// A record in this member's outbox would hide the outcome that the agent gets for the same transfer later.
-		return payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}
+		return notAuthorized
 	case hasUnheldDate(s.liquidity.unheldRejections, candidate), candidate.Date == 0 && s.liquidity.isUndatedFilterFull(candidate.Agent):
 		return payment.Result{Reason: payment.ReasonExpiredDate}
 	}
@@ -77,6 +86,9 @@ func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment
 
 // queryLiquidity returns the response to payment.KindQueryLiquidity for member.
 func (s *state) queryLiquidity(member int, endSequence uint64) []byte {
+	if s.hidesLiquidityFrom(member) {
+		return payment.EncodeLiquidityListing(payment.LiquidityListing{})
+	}
 	listing := payment.LiquidityListing{HasEvicted: s.hasEvictedLiquidity(member, endSequence)}
 	for index := range s.liquidity.records {
 		record := &s.liquidity.records[index]

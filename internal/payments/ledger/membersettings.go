@@ -26,7 +26,7 @@ func (ledger *Ledger) ListMemberSettings() (settings []MemberSetting) {
 			settings = append(settings, MemberSetting{Member: member, Mode: own.mode})
 		}
 	}
-	for _, use := range ledger.state.bankCodes.uses {
+	for _, use := range ledger.state.bankCodes.listUses() {
 		if use.IsMapped {
 			settings = append(settings, MemberSetting{
 				Member:            ledger.getAccountOwner(use.SettlementAccount),

@@ -18,6 +18,13 @@ type ownerListing struct {
 	encoded          []byte
 }
 
+// accountDigestListing caches the response to payment.AppendQueryAccountDigests. Snapshots omit it.
+type accountDigestListing struct {
+	// mappedCount is that from which encoded was computed.
+	mappedCount int
+	encoded     []byte
+}
+
 func (ledger *Ledger) queryOwners(query []byte) []byte {
 	accountIDs, _ := payment.DecodeQueryOwners(query) // Decode has validated it.
 	owners := make([]int32, len(accountIDs))
@@ -53,7 +60,7 @@ func (ledger *Ledger) listBankCodes() *payment.BankCodeListing {
 		}
 	}
 	var unmapped []payment.BankCodeOwner
-	for _, use := range s.bankCodes.uses {
+	for _, use := range s.bankCodes.listUses() {
 		if listed := ledger.describeBankCode(use); listed.IsMapped {
 			listing.Codes = append(listing.Codes, listed)
 		} else {
@@ -71,11 +78,32 @@ func (ledger *Ledger) listBankCodes() *payment.BankCodeListing {
 	return listing
 }
 
+// getFirstAccountID returns the normalized ID of use.FirstAccount.
+func (ledger *Ledger) getFirstAccountID(use bankCodeUse) string {
+	return payment.NormalizeAccountID(string(ledger.table.records.getRecord(int(use.FirstAccount)).getID()))
+}
+
+// queryAccountDigests returns the response to payment.AppendQueryAccountDigests.
+func (ledger *Ledger) queryAccountDigests() []byte {
+	s := ledger.state
+	// A mapping is never removed, and no account is opened under a mapped code.
+	if s.accountDigests.encoded != nil && s.accountDigests.mappedCount == s.bankCodes.mappedCount {
+		return s.accountDigests.encoded
+	}
+	var digests []payment.AccountDigest
+	for _, use := range s.bankCodes.listUses() {
+		if use.IsMapped && use.AccountCount > 0 && len(digests) < payment.MaxListedBankCodes {
+			digests = append(digests, payment.NewAccountDigest(ledger.getFirstAccountID(use)))
+		}
+	}
+	s.accountDigests = accountDigestListing{s.bankCodes.mappedCount, payment.EncodeAccountDigests(digests)}
+	return s.accountDigests.encoded
+}
+
 func (ledger *Ledger) describeBankCode(use bankCodeUse) payment.BankCodeOwner {
 	listed := payment.BankCodeOwner{Code: use.Code, IsMapped: use.IsMapped, HasSeveralAccounts: use.AccountCount == severalAccountsCount}
 	if use.AccountCount > 0 {
-		firstID := ledger.table.records.getRecord(int(use.FirstAccount)).getID()
-		listed.FirstAccountHash = payment.HashAccountID(payment.NormalizeAccountID(string(firstID)))
+		listed.FirstAccountHash = payment.HashAccountID(ledger.getFirstAccountID(use))
 	}
 	member, isAssigned := ledger.state.directory.bankCodeOwners[string(bytes.TrimRight(use.Code[:], "\x00"))]
 	switch {

@@ -16,6 +16,8 @@ type payer struct {
 	fence
 	// partitions is in ascending order of date.
 	partitions []partition
+	// latestKey is the highest number of the keys of a member with a replica, which is its gateway key. Snapshots omit it.
+	latestKey payment.KeyNumber
 }
 
 // fence has the meaning of the fields of payment.Result. Session is 0 before the first claim.
@@ -29,6 +31,8 @@ type partition struct {
 	date        payment.Date
 	recordCount uint64
 	digest      hash.Hash
+	// lastDecisionDay is the last later day that decided one of its reservations, or 0.
+	lastDecisionDay payment.Date
 }
 
 type keyState struct {
@@ -89,14 +93,10 @@ func (p *payer) findPartition(date payment.Date) int {
 	return index
 }
 
-func (p *payer) dropPartitions(cutoff payment.Date) {
-	p.partitions = slices.DeleteFunc(p.partitions, func(current partition) bool { return current.date != 0 && current.date < cutoff })
-}
-
 func (s *state) readPayer(caller *application.Context, session uint64) payment.Result {
 	p := &s.payers[caller.Member]
 	return payment.Result{
-		Today: s.calendar.Today, Cutoff: s.calendar.Cutoff, PaymentCount: p.PaymentCount, LastSequence: p.LastSequence,
+		Today: s.calendar.Today, Cutoff: p.getRetentionCutoff(s.calendar.Cutoff), PaymentCount: p.PaymentCount, LastSequence: p.LastSequence,
 		Generation: p.Generation, ClaimSequence: p.ClaimSequence, PayingKey: p.Key, IsPayingSession: p.isHeldBy(caller.Key, session),
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"mirova.example/viewsync/payment"
 )
@@ -114,15 +115,31 @@ func (t *reservationTable) removeIncoming(payer int, position payment.Position, 
 	t.addAmount(payer, reserved, -reserved.amount)
 }
 
+// findLatestDeadline returns that of the undecided reservations, if there is any.
+func (t *reservationTable) findLatestDeadline() (_ time.Time, exists bool) {
+	var latest payment.Deadline
+	for _, own := range t.members {
+		if own == nil {
+			continue
+		}
+		for _, incoming := range own.incoming.listValues(payment.Position{}) {
+			latest = max(latest, incoming.deadline)
+		}
+	}
+	return time.UnixMilli(int64(latest)), latest != 0
+}
+
 // findUndecided returns the reservation that member may end with decision, or nil.
-func (t *reservationTable) findUndecided(member int, decision *payment.Decision) (payer int, _ *reservation) {
-	payer = member
-	if incoming := t.getMember(member).incoming.findValue(decision.Reservation); incoming != nil {
+func (s *state) findUndecided(member int, decision *payment.Decision) (payer int, _ *reservation) {
+	switch incoming := s.reservations.getMember(member).incoming.findValue(decision.Reservation); {
+	case incoming != nil:
 		payer = int(incoming.payer)
-	} else if decision.Verdict != payment.VerdictRelease {
+	case decision.Verdict == payment.VerdictRelease:
+		payer = s.findReleasingPayer(member, decision.Reservation)
+	default:
 		return 0, nil
 	}
-	found := t.members[payer].outgoing.findValue(decision.Reservation)
+	found := s.reservations.members[payer].outgoing.findValue(decision.Reservation)
 	if found == nil || found.isDecided() || found.transferHash != hashTransfer(decision.Transfer) {
 		return 0, nil
 	}
@@ -130,12 +147,12 @@ func (t *reservationTable) findUndecided(member int, decision *payment.Decision)
 }
 
 // queryReservations returns the response to payment.KindQueryReservations for member.
-func (t *reservationTable) queryReservations(member int, query payment.ReservationQuery) []byte {
-	own := t.getMember(member)
+func (s *state) queryReservations(member int, query payment.ReservationQuery) []byte {
+	own := s.reservations.getMember(member)
 	isOverdue := func(deadline payment.Deadline) bool { return deadline < query.Time }
 	switch query.List {
 	case payment.ListOverdueOutgoing:
-		return encodePage(&own.outgoing, query.Cursor, func(position payment.Position, current *reservation) (payment.Position, bool) {
+		return encodePage(s.listOutgoing(member, query.Cursor), query.Cursor, func(position payment.Position, current *reservation) (payment.Position, bool) {
 			return position, !current.isDecided() && isOverdue(current.deadline)
 		})
 	case payment.ListOverdueIncoming:

@@ -58,6 +58,9 @@ func (ledger *Ledger) Restore(source application.Source) error {
 	}
 	ledger.table, ledger.openedCounts, ledger.state = restored, openedCounts, restoredState
 	ledger.markBaseline()
+	if restoredState != nil {
+		ledger.deadlineUse.addInstruction(restoredState.reservations.findLatestDeadline())
+	}
 	return nil
 }
 

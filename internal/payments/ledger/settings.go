@@ -5,25 +5,27 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// applySetting executes a valid instruction of payment.KindSetAcceptance or payment.KindSetSettlementAccount.
-func (ledger *Ledger) applySetting(member int, data []byte) payment.Reason {
+// applySetting executes a valid instruction of payment.KindSetAcceptance or payment.KindSetSettlementAccount, which
+// is in the instruction at index of request.
+func (ledger *Ledger) applySetting(request *application.Request, index int, data []byte) payment.Reason {
 	if payment.Kind(data[0]) == payment.KindSetSettlementAccount {
-		return ledger.setSettlementAccount(member, data)
+		position := payment.Position{Sequence: request.Sequence, Index: uint32(request.Index + index)}
+		return ledger.setSettlementAccount(request.Member, position, data)
 	}
-	ledger.state.reservations.getMember(member).mode = payment.AcceptanceMode(data[1])
+	ledger.state.reservations.getMember(request.Member).mode = payment.AcceptanceMode(data[1])
 	return payment.ReasonNone
 }
 
 // applySequencedSetting stores no future block, which would refuse every later setting of the member.
-func (ledger *Ledger) applySequencedSetting(caller *application.Context, data []byte) payment.Reason {
-	readSequence, setting, _ := payment.DecodeSequencedSetting(data) // Decode has validated it.
-	own := ledger.state.reservations.getMember(caller.Member)
+func (ledger *Ledger) applySequencedSetting(request *application.Request, index int) payment.Reason {
+	readSequence, setting, _ := payment.DecodeSequencedSetting(request.Instructions[index]) // Decode has validated it.
+	own := ledger.state.reservations.getMember(request.Member)
 	if readSequence < own.settingSequence {
 		return payment.ReasonExpired
 	}
-	reason := ledger.applySetting(caller.Member, setting)
+	reason := ledger.applySetting(request, index, setting)
 	if reason == payment.ReasonNone {
-		own.settingSequence = min(readSequence, caller.Sequence)
+		own.settingSequence = min(readSequence, request.Sequence)
 	}
 	return reason
 }

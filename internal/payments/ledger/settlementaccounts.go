@@ -2,34 +2,71 @@ package ledger
 
 import "mirova.example/viewsync/payment"
 
-// setSettlementAccount executes the instruction of payment.KindSetSettlementAccount that member signed.
-func (ledger *Ledger) setSettlementAccount(member int, data []byte) payment.Reason {
+// setSettlementAccount executes the instruction of payment.KindSetSettlementAccount that member signed at position.
+func (ledger *Ledger) setSettlementAccount(member int, position payment.Position, data []byte) payment.Reason {
 	s := ledger.state
 	code, accountID, _ := payment.DecodeSetSettlementAccount(data) // Decode has validated it.
 	use := s.bankCodes.getUse(padBankCode(code))
 	owner, isAssigned := s.directory.bankCodeOwners[string(code)]
 	// In a trial cluster, an unassigned code belongs to the first member that maps it.
 	if !isAssigned && s.isTrial {
-		owner, isAssigned = member, true
+		owner = member
 		if use.IsMapped {
 			owner = ledger.getAccountOwner(use.SettlementAccount)
 		}
 	}
-	if !isAssigned || owner != member {
+	if !isAssigned && !s.isTrial || owner != member {
 		return payment.ReasonBankCodeNotOwned
 	}
 	account, result := ledger.readAccount(member, accountID)
+	hasOtherAccount := use.AccountCount > 1 || use.AccountCount == 1 && int(use.FirstAccount) != account
+	// The one account under a mapped code has been its settlement account.
+	mayMove := use.IsMapped && s.version >= versionMappingMoves
 	switch {
 	case result.Reason != payment.ReasonNone:
 		return result.Reason
 	case result.AccountStatus == payment.AccountClosed:
 		return payment.ReasonAccountClosed
-	case use.AccountCount > 1, use.AccountCount == 1 && int(use.FirstAccount) != account:
+	case hasOtherAccount && !mayMove:
 		return payment.ReasonBankCodeInUse
+	case s.version < versionMappingMoves, use.IsMapped && int(use.SettlementAccount) == account:
+	case use.IsMapped:
+		result.Reason = ledger.admitMove(member, &use, position)
+	default:
+		result.Reason = s.admitFirstMapping(member, isAssigned)
 	}
-	use.IsMapped = true
-	use.SettlementAccount = uint32(account)
-	s.bankCodes.setUse(use)
+	if result.Reason == payment.ReasonNone {
+		use.IsMapped = true
+		use.SettlementAccount = uint32(account)
+		s.bankCodes.setUse(use)
+	}
+	return result.Reason
+}
+
+// admitMove keeps the settlement account of use, which member replaces at position. The moves of a previous owner do not
+// count against member.
+func (ledger *Ledger) admitMove(member int, use *bankCodeUse, position payment.Position) payment.Reason {
+	s := ledger.state
+	if s.formerMappings.countMappings(use.Code, member, accountOwners{&ledger.table, s.directory}) >= payment.MaxMappingMoves {
+		return payment.ReasonAccountLimit
+	}
+	s.formerMappings.addMapping(formerMapping{Code: use.Code, Account: use.SettlementAccount, End: position, EndDay: s.calendar.Today})
+	return payment.ReasonNone
+}
+
+// admitFirstMapping keeps every mapped code in the listing for gateways, and counts the unassigned ones of member.
+func (s *state) admitFirstMapping(member int, isAssigned bool) payment.Reason {
+	if s.bankCodes.mappedCount >= payment.MaxListedBankCodes {
+		return payment.ReasonAccountLimit
+	}
+	if isAssigned {
+		return payment.ReasonNone
+	}
+	s.unassignedMappingCounts = extendList(s.unassignedMappingCounts, member+1)
+	if s.unassignedMappingCounts[member] >= payment.MaxUnassignedMappings {
+		return payment.ReasonAccountLimit
+	}
+	s.unassignedMappingCounts[member]++
 	return payment.ReasonNone
 }
 
@@ -41,11 +78,11 @@ func (ledger *Ledger) getAccountOwner(account uint32) int {
 func (ledger *Ledger) resolveWithBankCodes(member int, transfer *payment.Instruction, debtor, creditor *lookup, resolved *resolvedTransfer) {
 	s := ledger.state
 	if transfer.Envelope.HidesDebtor {
-		transfer.Account, _ = ledger.findSettlementAccount(transfer.Account, debtor)
+		transfer.Account, _ = ledger.findSettlementAccount(ledger.getDebtorUse(member, transfer), debtor)
 	}
 	if transfer.Envelope.HidesCreditor {
 		var owner int
-		transfer.Creditor, owner = ledger.findSettlementAccount(transfer.Creditor, creditor)
+		transfer.Creditor, owner = ledger.findSettlementAccount(s.bankCodes.getUse(padBankCode(transfer.Creditor)), creditor)
 		// A bank code says whose account it is, whatever the ID of its settlement account.
 		if !transfer.HasCreditorMember {
 			transfer.HasCreditorMember = true
@@ -62,10 +99,26 @@ func (ledger *Ledger) resolveWithBankCodes(member int, transfer *payment.Instruc
 	}
 }
 
-// findSettlementAccount returns the ID and the owner of the settlement account of code, and begins its lookup in l. The
+// getDebtorUse returns the entry of the bank code that is the debtor of transfer. For a return, it has the settlement account
+// that received the original, unless that is closed or does not belong to member.
+func (ledger *Ledger) getDebtorUse(member int, transfer *payment.Instruction) bankCodeUse {
+	s := ledger.state
+	use := s.bankCodes.getUse(padBankCode(transfer.Account))
+	if transfer.Purpose != payment.PurposeReturn {
+		return use
+	}
+	original := transfer.CopyOriginal()
+	account, exists := s.formerMappings.findAccount(use.Code, payment.Position{Sequence: original.Sequence, Index: original.Index})
+	if exists && ledger.getAccountOwner(account) == member && s.statuses.getStatus(int(account)) != payment.AccountClosed {
+		use.SettlementAccount = account
+	}
+	return use
+}
+
+// findSettlementAccount returns the ID and the owner of the settlement account of use, and begins its lookup in l. The
 // ID is empty if there is none.
-func (ledger *Ledger) findSettlementAccount(code []byte, l *lookup) (id []byte, owner int) {
-	if use := ledger.state.bankCodes.getUse(padBankCode(code)); use.IsMapped {
+func (ledger *Ledger) findSettlementAccount(use bankCodeUse, l *lookup) (id []byte, owner int) {
+	if use.IsMapped {
 		id = ledger.table.records.getRecord(int(use.SettlementAccount)).getID()
 		owner = ledger.getAccountOwner(use.SettlementAccount)
 	}

@@ -23,11 +23,16 @@ type state struct {
 	// participants is nil until there is one.
 	participants *participantTable
 	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
-	version      int
-	statusOrder  statusOrder
-	reservations reservationTable
-	bankCodes    bankCodeTable
-	ownerListing ownerListing
+	version        int
+	statusOrder    statusOrder
+	reservations   reservationTable
+	bankCodes      bankCodeTable
+	ownerListing   ownerListing
+	accountDigests accountDigestListing
+	// formerMappings and unassignedMappingCounts exist from versionMappingMoves. The latter holds, by member, the bank
+	// codes that it has mapped in a trial cluster without an assignment.
+	formerMappings          formerMappingTable
+	unassignedMappingCounts []uint16
 	// handovers is in ascending order of RecipientKey.
 	handovers []payment.KeyHandover
 	// encodedSize is that of the last snapshot, so that the next allocates once.
@@ -60,6 +65,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 	}
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
+	ledger.table.sequence = max(ledger.table.sequence, epoch.BaseSequence)
 	updateMembers := func(d *directorySource) {
 		d.addMembers(max(epoch.MemberCount, len(ledger.openedCounts)))
 		for _, member := range epoch.RetiredMembers {
@@ -94,6 +100,7 @@ func (ledger *Ledger) BeginEpoch(epoch application.Epoch) {
 		s.keys = append(s.keys, keyState{Member: uint16(key.Member), LastSequence: key.LastSequence, Version1Sequence: key.LastSequence})
 		s.payers[key.Member].LastSequence = max(s.payers[key.Member].LastSequence, key.LastSequence)
 	}
+	s.indexLatestKeys()
 	s.updateRecoveries(&epoch)
 	s.raiseVersion(epoch.Version, &ledger.table)
 	ledger.endReservationsOfFormerMembers()

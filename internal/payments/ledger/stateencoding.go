@@ -28,6 +28,7 @@ import (
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
 //	from version 5, the version (1 byte), the bankCodeTable, the reservationTable, and the list of payment.KeyHandover
+//	from version 6, the lists of formerMapping, of unassignedMappingCounts and of encodedRetention
 //	last, and only with participants, the section of appendParticipants
 type (
 	encodedSchedule struct {
@@ -92,6 +93,11 @@ func (s *state) encode(balancePageCount int) []byte {
 		buffer = append(buffer, uint8(s.version))
 		buffer = s.reservations.appendEncoding(s.bankCodes.appendEncoding(buffer))
 		buffer = appendList(buffer, s.handovers)
+	}
+	if s.version >= versionMappingMoves {
+		buffer = s.formerMappings.appendEncoding(buffer)
+		buffer = appendList(buffer, s.unassignedMappingCounts)
+		buffer = s.appendRetentions(buffer)
 	}
 	buffer = s.appendParticipants(buffer)
 	s.encodedSize = len(buffer)
@@ -206,6 +212,11 @@ func (d *stateDecoder) decodeVersionedSections(s *state, accountCount int) {
 		d.decodeReservations(&s.reservations, len(s.payers), accountCount)
 		s.handovers = decodeList[payment.KeyHandover](d)
 	}
+	if s.version >= versionMappingMoves {
+		d.decodeFormerMappings(&s.formerMappings, accountCount)
+		s.unassignedMappingCounts = decodeList[uint16](d)
+		d.decodeRetentions(s.payers)
+	}
 }
 
 func decodeState(data []byte, t *table, memberCount int) (*state, error) {
@@ -227,6 +238,9 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	d.decodeValue(&s.calendar)
 	d.decodeValue(&s.isTrial)
 	s.keys = decodeList[keyState](d)
+	for _, key := range s.keys {
+		d.requireBelow("member of a key", int(key.Member), memberCount)
+	}
 	for member := range s.payers {
 		p := &s.payers[member]
 		d.decodeValue(&p.fence)
@@ -244,6 +258,7 @@ func decodeState(data []byte, t *table, memberCount int) (*state, error) {
 	if d.requireBelow("trailing byte count", len(d.data), 1); d.err != nil {
 		return nil, d.err
 	}
+	s.indexLatestKeys()
 	s.directory = newDirectory(t, directorySource{int(firstOpenedAccount), scan, members})
 	return s, nil
 }

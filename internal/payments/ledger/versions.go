@@ -50,6 +50,26 @@ const (
 	versionEnvelopes = payment.CompactVersion
 	// versionAcceptance adds reservations and settlement accounts.
 	versionAcceptance = payment.AcceptanceVersion
+
+	// Version 6 is not released. Gateways of v0.5.0 run under it, so it adds no instruction, reason or field of a result.
+
+	// versionMappingMoves lets every mapped bank code move, limits the mappings, and debits a return to the
+	// settlement account that received its original.
+	versionMappingMoves = 6
+	// versionAccountDigests adds payment.KindQueryAccountDigests.
+	versionAccountDigests = payment.AccountDigestVersion
+	// versionLatestKeys refuses an envelope for any key of a member with a replica but its latest.
+	versionLatestKeys = 6
+	// versionPrivateLiquidity tells a participant nothing about fundings and defundings.
+	versionPrivateLiquidity = 6
+	// versionUndatedCancellations keeps the ID of a cancellation for ever, unless that is an expiry.
+	versionUndatedCancellations = 6
+	// versionOutcomeRetention keeps the ID of a reserved payment for the window after the day of its decision.
+	versionOutcomeRetention = 6
+	// versionDeadlineTolerance adds maxBlockTimeLag to the latest deadline of a payment that requires acceptance.
+	versionDeadlineTolerance = 6
+	// versionInheritedReservations lets the new owner of a former payer's accounts see and release its reservations.
+	versionInheritedReservations = 6
 )
 
 // versionMigrations holds what must happen to the state, once, when a version activates.

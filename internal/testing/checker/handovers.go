@@ -1,6 +1,11 @@
 package checker
 
-import "mirova.example/viewsync/payment"
+import (
+	"slices"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
+)
 
 // getKeyHolder returns the member whose key has number, or noOwner.
 func (c *ledgerCall) getKeyHolder(number payment.KeyNumber) int {
@@ -8,6 +13,12 @@ func (c *ledgerCall) getKeyHolder(number payment.KeyNumber) int {
 		return noOwner
 	}
 	return int(c.committee.ClientKeys[number].Member)
+}
+
+// hasLaterKey reports whether the holder of the existing key with number has one with a higher number.
+func (c *ledgerCall) hasLaterKey(number payment.KeyNumber) bool {
+	keys := c.committee.ClientKeys
+	return slices.ContainsFunc(keys[number+1:], func(later protocol.ClientKey) bool { return later.Member == keys[number].Member })
 }
 
 // handOverKey keeps the first handover for each pair of keys.

@@ -195,7 +195,7 @@ func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
 	isTransfer := instruction.Kind == payment.KindTransfer
 	creditor, creditorReason := l.findAccount(call.committee.Version, instruction.Creditor, -1)
 	if instruction.Envelope.HidesDebtor {
-		account, accountReason = l.findSettlementAccount(instruction.Account)
+		account, accountReason = l.findDebtorSettlementAccount(member)
 	}
 	if instruction.Envelope.HidesCreditor {
 		creditor, creditorReason = l.findSettlementAccount(instruction.Creditor)
@@ -254,7 +254,8 @@ func (l *sequentialLedger) moveFunds(call *ledgerCall, debtor, creditor ledgerAc
 func (l *sequentialLedger) checkEnvelopeKey(call *ledgerCall, creditor ledgerAccount) payment.Reason {
 	envelope := l.instruction.Envelope
 	hasKeysOfBothParties := call.getKeyHolder(envelope.SenderKey) == call.getMember() && call.getKeyHolder(envelope.RecipientKey) == creditor.owner
-	if envelope.State == payment.EnvelopeAbsent || hasKeysOfBothParties {
+	isSuperseded := hasKeysOfBothParties && call.committee.Version >= protocol.Version6 && call.hasLaterKey(envelope.RecipientKey)
+	if envelope.State == payment.EnvelopeAbsent || hasKeysOfBothParties && !isSuperseded {
 		return payment.ReasonNone
 	}
 	return payment.ReasonWrongEnvelopeKey

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,7 +116,7 @@ func generateMotion(random *rand.Rand) []string {
 
 func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 	isReached := map[payment.Reason]bool{payment.ReasonUnknownOriginal: true, payment.ReasonAmbiguousOriginal: true}
-	for seed := range uint64(600) {
+	for seed := range uint64(800) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, Schedule: ledger.Schedule{ZoneRule: "<-02>2"}, BankCodes: map[string]int{"NLABNA": 1}}
 		product := ledger.New(ledger.Config{MemberCount: 2, AccountCount: 2, Rules: rules})
@@ -132,8 +133,8 @@ func TestBothLedgersAgreeOnRandomHistoriesAcrossTheUpgrade(t *testing.T) {
 				committee.Version = protocol.Version2
 				product.BeginEpoch(epoch)
 			}
-			// The seeds from 200 go on to version 4, and those from 400 to version 5.
-			if sequence == 60+2*(seed%200) || seed >= 200 && sequence == 100+2*(seed%200) || seed >= 400 && sequence == 120+2*(seed%200) {
+			// The seeds from 200 go on to version 4, those from 400 to version 5, and those from 600 to version 6.
+			if slices.Contains([]uint64{60, 100, 120, 130}[:1+seed/200], sequence-2*(seed%200)) {
 				committee.Version++
 				epoch.Version++
 				product.BeginEpoch(epoch)

@@ -23,13 +23,15 @@ type ledgerPayer struct {
 	// recordCounts and digests are by partition, and include the expired ones.
 	recordCounts map[payment.Date]uint64
 	digests      map[payment.Date]hash.Hash
+	// decisionDays holds the pairs of the day of a dated reservation and that of its decision, from version 6.
+	decisionDays map[[2]payment.Date]bool
 }
 
 type ledgerKey struct{ highestClaimant, lastSequence, version1Sequence uint64 }
 
 func (l *sequentialLedger) getPayer(member int) *ledgerPayer {
 	if l.payers[member] == nil {
-		l.payers[member] = &ledgerPayer{recordCounts: map[payment.Date]uint64{}, digests: map[payment.Date]hash.Hash{}}
+		l.payers[member] = &ledgerPayer{recordCounts: map[payment.Date]uint64{}, digests: map[payment.Date]hash.Hash{}, decisionDays: map[[2]payment.Date]bool{}}
 	}
 	return l.payers[member]
 }
@@ -110,6 +112,9 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	if call.committee.Version >= protocol.Version4 && l.instruction.IsVersion2Return() {
 		date = 0
 	}
+	if call.committee.Version >= protocol.Version6 && l.instruction.IsCancellation && !l.instruction.IsExpiry {
+		date = 0
+	}
 	return l.addRecord(call, data, date, result)
 }
 
@@ -149,7 +154,7 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 	case payment.KindReadPartition:
 		l.hashRecords()
 		for _, date := range slices.Sorted(maps.Keys(payer.digests)) {
-			if date >= instruction.Date && (date == 0 || date >= l.cutoff) {
+			if date >= instruction.Date && (date == 0 || date >= l.getRetentionCutoff(payer)) {
 				result := payment.Result{Partition: date, PaymentCount: payer.recordCounts[date], Digest: [sha256.Size]byte(payer.digests[date].Sum(nil))}
 				if date == 0 {
 					result.LastSequence = payer.getUndatedLink(call)
@@ -174,9 +179,20 @@ func (l *sequentialLedger) applyToPayer(call *ledgerCall) payment.Result {
 	}
 }
 
+// getRetentionCutoff returns the first day whose partition the ledger holds for payer.
+func (l *sequentialLedger) getRetentionCutoff(payer *ledgerPayer) payment.Date {
+	cutoff := l.cutoff
+	for days := range payer.decisionDays {
+		if days[1] >= l.cutoff {
+			cutoff = min(cutoff, days[0])
+		}
+	}
+	return cutoff
+}
+
 func (l *sequentialLedger) describePayer(payer *ledgerPayer, call *ledgerCall) payment.Result {
 	result := payment.Result{
-		Today: l.today, Cutoff: l.cutoff, LastSequence: payer.lastSequence,
+		Today: l.today, Cutoff: l.getRetentionCutoff(payer), LastSequence: payer.lastSequence,
 		Generation: uint64(len(payer.claims)), IsPayingSession: payer.isPayingSession(call),
 	}
 	for _, count := range payer.recordCounts {

@@ -21,6 +21,10 @@ type ledgerAcceptance struct {
 	settingSequences map[int]uint64
 	// settlementAccounts is by bank code.
 	settlementAccounts map[string]ledgerAccount
+	// mappingMoves holds, from version 6, every replacement of a settlement account in order, by bank code.
+	mappingMoves map[string][]mappingMove
+	// unassignedMappingCounts is by member.
+	unassignedMappingCounts map[int]int
 	// committee is that of the latest call.
 	committee *protocol.Committee
 	// instructionData is the encoding of sequentialLedger.instruction.
@@ -30,6 +34,7 @@ type ledgerAcceptance struct {
 type ledgerReservation struct {
 	data             []byte
 	transfer         payment.Transfer
+	day              payment.Date
 	debtor, creditor ledgerAccount
 	// outcome is nil until a decision. It is then the result of payment.KindRecordOutcome, without its partition.
 	outcome *payment.Result
@@ -39,7 +44,7 @@ func newLedgerAcceptance() ledgerAcceptance {
 	return ledgerAcceptance{
 		modes: map[int]payment.AcceptanceMode{}, reservations: map[payment.Position]*ledgerReservation{},
 		reservedAmounts: map[int]int64{}, reservationCounts: map[int]int{}, settlementAccounts: map[string]ledgerAccount{},
-		settingSequences: map[int]uint64{},
+		settingSequences: map[int]uint64{}, mappingMoves: map[string][]mappingMove{}, unassignedMappingCounts: map[int]int{},
 	}
 }
 
@@ -82,7 +87,7 @@ func (l *sequentialLedger) executeAcceptanceInstruction(call *ledgerCall, data [
 	case payment.KindRecordOutcome:
 		return l.recordOutcome(call, data)
 	case payment.KindReadPosition:
-		return l.readPosition(call.getMember())
+		return l.readPosition(call)
 	case payment.KindSetSettlementAccount:
 		return payment.Result{Reason: l.setSettlementAccount(call, data)}
 	default:
@@ -91,8 +96,12 @@ func (l *sequentialLedger) executeAcceptanceInstruction(call *ledgerCall, data [
 }
 
 func (l *sequentialLedger) checkAcceptance(call *ledgerCall, creditor ledgerAccount) payment.Reason {
+	maxLifetime := time.Minute
+	if call.committee.Version >= protocol.Version6 {
+		maxLifetime = 70 * time.Second
+	}
 	switch {
-	case time.UnixMilli(int64(l.instruction.ExpiresAt)).Sub(call.time.ToTime()) > time.Minute:
+	case time.UnixMilli(int64(l.instruction.ExpiresAt)).Sub(call.time.ToTime()) > maxLifetime:
 		return payment.ReasonInvalidDeadline
 	case l.acceptance.modes[creditor.owner] == payment.AcceptanceOffline:
 		return payment.ReasonPayeeOffline
@@ -106,11 +115,16 @@ func (l *sequentialLedger) reserveAmount(call *ledgerCall, debtor, creditor ledg
 		return payment.Result{Reason: payment.ReasonReservationLimit}
 	}
 	a.reservations[payment.Position{Sequence: call.sequence, Index: uint32(call.index)}] = &ledgerReservation{
-		data: bytes.Clone(a.instructionData), transfer: l.instruction.CopyTransfer(), debtor: debtor, creditor: creditor,
+		data: bytes.Clone(a.instructionData), transfer: l.instruction.CopyTransfer(), day: l.today, debtor: debtor, creditor: creditor,
 	}
 	a.reservationCounts[debtor.owner]++
 	a.reservedAmounts[debtor.index] += l.instruction.Amount
 	return payment.Result{Reason: payment.ReasonReserved, CreditorMember: creditor.owner}
+}
+
+// actsForPayer reports whether the caller is payer or, from version 6, owns its accounts.
+func (l *sequentialLedger) actsForPayer(call *ledgerCall, payer int) bool {
+	return call.getMember() == payer || call.committee.Version >= protocol.Version6 && call.getMember() == l.getOwner(payer)
 }
 
 func (l *sequentialLedger) executeDecision(call *ledgerCall, data []byte) payment.Result {
@@ -124,7 +138,7 @@ func (l *sequentialLedger) executeDecision(call *ledgerCall, data []byte) paymen
 	hasPayerLeft := !call.committee.IsActive(protocol.MemberID(payer))
 	result := payment.Result{CreditorMember: payee}
 	switch {
-	case call.getMember() != payee && (call.getMember() != payer || !isRelease):
+	case call.getMember() != payee && (!l.actsForPayer(call, payer) || !isRelease):
 		return payment.Result{Reason: payment.ReasonNotReserved}
 	case call.time.ToTime().After(time.UnixMilli(int64(reserved.transfer.ExpiresAt))):
 		result.Reason = payment.ReasonExpired
@@ -150,6 +164,8 @@ func (l *sequentialLedger) executeDecision(call *ledgerCall, data []byte) paymen
 	reserved.outcome.Decided.Execution = payment.Execution{Sequence: call.sequence, Index: uint32(call.index), Time: call.time.ToTime().UnixNano()}
 	if hasPayerLeft {
 		l.acceptance.removeReservation(decision.Reservation)
+	} else if call.committee.Version >= protocol.Version6 && reserved.transfer.Date != 0 && reserved.day >= l.cutoff {
+		l.getPayer(payer).decisionDays[[2]payment.Date{reserved.day, l.today}] = true
 	}
 	result.Today = l.today
 	result.Decided.Reservation = decision.Reservation
@@ -189,7 +205,8 @@ func (l *sequentialLedger) endReservationsOfFormerMembers(committee *protocol.Co
 	}
 }
 
-func (l *sequentialLedger) readPosition(member int) payment.Result {
+func (l *sequentialLedger) readPosition(call *ledgerCall) payment.Result {
+	member := call.getMember()
 	result := payment.Result{Today: l.today, Balance: l.sumBalancesByOwner()[member]}
 	own := &result.Position
 	own.Mode = l.acceptance.modes[member]
@@ -202,7 +219,7 @@ func (l *sequentialLedger) readPosition(member int) payment.Result {
 		}
 	}
 	for position, reserved := range l.acceptance.reservations {
-		isPayer, isUndecided := reserved.debtor.owner == member, reserved.outcome == nil
+		isPayer, isUndecided := l.actsForPayer(call, reserved.debtor.owner), reserved.outcome == nil
 		if isPayer && isUndecided {
 			own.OutgoingCount++
 			result.ReservedAmount += reserved.transfer.Amount

@@ -2,8 +2,11 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +23,10 @@ const acceptanceMemberCount = 4
 type acceptanceGenerator struct {
 	*rand.Rand
 	now time.Time
+	// today, unless it is 0, replaces the date of now.
+	today payment.Date
+	// sequence is the next block. It is 0 under protocol version 5, for which the generator draws no returns.
+	sequence uint64
 	// reserved holds the latest reservations, with their payers and payees.
 	reserved []generatedReservation
 }
@@ -43,8 +50,18 @@ func (g *acceptanceGenerator) generateAccountID(member int) string {
 func (g *acceptanceGenerator) generateTransfer(t *testing.T, member int) []byte {
 	transfer := payment.Transfer{
 		ID: "p", Debtor: g.generateAccountID(member), Creditor: g.generateAccountID(g.IntN(acceptanceMemberCount)), Amount: g.Int64N(payment.GeneratedBalance / 2),
-		Date: payment.Date(g.IntN(2)) * payment.GetDate(g.now), RequiresAcceptance: g.IntN(5) > 0,
+		Date: payment.Date(g.IntN(2)) * cmp.Or(g.today, payment.GetDate(g.now)), RequiresAcceptance: g.IntN(5) > 0,
 		ExpiresAt: payment.NewDeadline(g.now.Add(time.Duration(g.IntN(66)-2) * time.Second)),
+	}
+	if g.sequence > 0 {
+		transfer.ExpiresAt += payment.Deadline(g.IntN(2)) * 10_000
+	}
+	if g.sequence > 0 && g.IntN(4) == 0 {
+		transfer.Purpose = payment.PurposeReturn
+		transfer.Debtor = g.generateIBAN()
+		transfer.ExpiresAt = 0
+		transfer.RequiresAcceptance = false
+		transfer.Original = payment.Original{Sequence: g.sequence - g.Uint64N(min(g.sequence, 100)), ID: "original", Amount: transfer.Amount + 1}
 	}
 	encoded, err := payment.AppendTransfer(nil, transfer)
 	var instruction payment.Instruction
@@ -63,6 +80,9 @@ func (g *acceptanceGenerator) generateTransfer(t *testing.T, member int) []byte 
 func (g *acceptanceGenerator) generateInstruction(t *testing.T) (member int, instruction []byte) {
 	member = g.IntN(acceptanceMemberCount)
 	choice := g.IntN(40)
+	if g.sequence > 0 && g.IntN(6) == 0 {
+		return member, g.generateMappingInstruction(member)
+	}
 	switch {
 	case choice < 2:
 		instruction = payment.AppendSetAcceptance(nil, []payment.AcceptanceMode{0, 1, 1, 1, 1, 2}[g.IntN(6)])
@@ -86,6 +106,20 @@ func (g *acceptanceGenerator) generateInstruction(t *testing.T) (member int, ins
 	return member, instruction
 }
 
+// generateMappingInstruction concerns a second account of member, so that mappings move.
+func (g *acceptanceGenerator) generateMappingInstruction(member int) (instruction []byte) {
+	accountID := []string{fmt.Sprint("second-", member), g.generateAccountID(member)}[g.IntN(2)]
+	switch g.IntN(4) {
+	case 0:
+		instruction, _ = payment.AppendOpenAccount(nil, accountID)
+	case 1:
+		instruction, _ = payment.AppendSetStatus(nil, accountID, payment.AccountStatus(g.IntN(2)*g.IntN(5)))
+	default:
+		instruction, _ = payment.AppendSetSettlementAccount(nil, payment.GetBankCode(g.generateIBAN()), accountID)
+	}
+	return instruction
+}
+
 func (g *acceptanceGenerator) generateDecisionOrRecord(anyMember int) (member int, instruction []byte) {
 	reserved := g.reserved[max(0, len(g.reserved)-1-g.IntN(5))]
 	payer, payee := reserved.parties[0], reserved.parties[1]
@@ -101,16 +135,26 @@ func (g *acceptanceGenerator) generateDecisionOrRecord(anyMember int) (member in
 }
 
 func TestBothLedgersAgreeOnReservationsAndSettlementAccounts(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version5, protocol.Version6} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { compareAcceptanceHistories(t, version) })
+	}
+}
+
+// compareAcceptanceHistories adds, from version 6, short business days, returns, a new key and a reassignment.
+func compareAcceptanceHistories(t *testing.T, version protocol.Version) {
 	finalReasons, reasons := map[payment.Reason]bool{}, map[payment.Reason]bool{}
 	hiddenSettlementCount := 0
 	for seed := range uint64(200) {
 		g := &acceptanceGenerator{Rand: rand.New(rand.NewPCG(seed, 2)), now: time.Date(2027, 1, 8, 23, 52, 0, 0, time.UTC)}
 		rules := ledger.Rules{IsTrial: seed%2 == 0, DuplicateWindowDays: 2, BankCodes: map[string]int{"NLABNA": 1, "NLINGB": 0}}
+		if version >= protocol.Version6 && seed%4 >= 2 {
+			rules.Schedule = ledger.Schedule{DaySeconds: 30, Origin: g.now.Unix()}
+		}
 		product := ledger.New(ledger.Config{MemberCount: acceptanceMemberCount, AccountCount: acceptanceMemberCount, Rules: rules})
 		require.NoError(t, product.LoadGenesis())
 		reference := newSequentialLedger(payment.AccountGenerator{MemberCount: acceptanceMemberCount}, acceptanceMemberCount, LedgerRules(rules))
-		committee, epoch := &protocol.Committee{}, application.Epoch{Version: 5, MemberCount: acceptanceMemberCount}
-		committee.Version = protocol.Version5
+		committee, epoch := &protocol.Committee{}, application.Epoch{Version: int(version), MemberCount: acceptanceMemberCount}
+		committee.Version = version
 		for member := range acceptanceMemberCount {
 			committee.Members = append(committee.Members, protocol.Member{Role: protocol.RoleVoter})
 			committee.ClientKeys = append(committee.ClientKeys, protocol.ClientKey{Member: protocol.MemberID(member)})
@@ -127,6 +171,21 @@ func TestBothLedgersAgreeOnReservationsAndSettlementAccounts(t *testing.T) {
 				committee.Members = slices.Clone(committee.Members)
 				committee.Members[leaver].Role = protocol.RoleRetired
 			}
+			if version >= protocol.Version6 {
+				g.sequence = sequence
+				g.today = reference.clock.GetDay(g.now)
+			}
+			if version >= protocol.Version6 && sequence == 350 {
+				epoch.Keys = append(epoch.Keys, application.Key{Member: 1})
+				product.BeginEpoch(epoch)
+				committee.ClientKeys = append(committee.ClientKeys, protocol.ClientKey{Member: 1})
+			}
+			if version >= protocol.Version6 && sequence == 401 {
+				words := strings.Fields("reassign-accounts 2 0")
+				product.ApplyMotion(application.Context{Sequence: sequence, Time: g.now, Version: int(version)}, words)
+				blockTime := protocol.Timestamp(g.now.UnixNano())
+				motions{&replay{committee: committee, sequence: sequence, blockTime: blockTime, ledger: reference}}.ApplyMotion(0, words)
+			}
 			member, instruction := g.generateInstruction(t)
 			if sequence <= acceptanceMemberCount {
 				member, instruction = int(sequence-1), payment.AppendClaim(nil, 0, nil)
@@ -141,7 +200,7 @@ func TestBothLedgersAgreeOnReservationsAndSettlementAccounts(t *testing.T) {
 				key: protocol.KeyID(member), session: 1 + uint64(g.IntN(30)/29),
 			}
 			var actual lastResult
-			block := application.Context{Sequence: sequence, Time: g.now, Version: 5, Member: member, Key: member}
+			block := application.Context{Sequence: sequence, Time: g.now, Version: int(version), Member: member, Key: member}
 			product.Execute(&application.Request{Context: block, Session: call.session, Instructions: [][]byte{instruction}}, &actual)
 			if expected := reference.executeInstruction(nil, call, instruction); !bytes.Equal(actual, expected) {
 				t.Fatalf("seed %d, block %d: %q has result %x, expected %x", seed, sequence, instruction, actual, expected)

@@ -3,8 +3,56 @@ package checker
 import (
 	"slices"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
+
+// mappingMove is the replacement of the settlement account previous.
+type mappingMove struct {
+	previous ledgerAccount
+	position payment.Position
+	day      payment.Date
+}
+
+// findDebtorSettlementAccount resolves the bank code that is the debtor of the transfer that member signed.
+func (l *sequentialLedger) findDebtorSettlementAccount(member int) (ledgerAccount, payment.Reason) {
+	original := l.instruction.CopyOriginal()
+	moves := l.acceptance.mappingMoves[string(l.instruction.Account)]
+	index := slices.IndexFunc(moves, func(move mappingMove) bool {
+		return move.day >= l.cutoff && move.position.Compare(payment.Position{Sequence: original.Sequence, Index: original.Index}) > 0
+	})
+	if l.instruction.Purpose == payment.PurposeReturn && index >= 0 {
+		account := moves[index].previous
+		account.owner = l.getOwner(account.owner)
+		if account.owner == member && l.statuses[account.index] != payment.AccountClosed {
+			return account, payment.ReasonNone
+		}
+	}
+	return l.findSettlementAccount(l.instruction.Account)
+}
+
+// admitMapping applies the limits of version 6 to a mapping of code to account.
+func (l *sequentialLedger) admitMapping(call *ledgerCall, code string, account ledgerAccount) payment.Reason {
+	a, member := &l.acceptance, call.getMember()
+	previous, isMapped := a.settlementAccounts[code]
+	ownMoves := slices.DeleteFunc(slices.Clone(a.mappingMoves[code]), func(move mappingMove) bool {
+		return move.day < l.cutoff || l.getOwner(move.previous.owner) != member
+	})
+	isUnassigned := l.mayUseBankCode(noOwner-1, code)
+	switch {
+	case isMapped && previous.index == account.index:
+	case isMapped && len(ownMoves) >= 32:
+		return payment.ReasonAccountLimit
+	case isMapped:
+		move := mappingMove{previous, payment.Position{Sequence: call.sequence, Index: uint32(call.index)}, l.today}
+		a.mappingMoves[code] = append(a.mappingMoves[code], move)
+	case len(a.settlementAccounts) >= 40_000, isUnassigned && a.unassignedMappingCounts[member] >= 256:
+		return payment.ReasonAccountLimit
+	case isUnassigned:
+		a.unassignedMappingCounts[member]++
+	}
+	return payment.ReasonNone
+}
 
 func (l *sequentialLedger) findSettlementAccount(code []byte) (ledgerAccount, payment.Reason) {
 	account, exists := l.acceptance.settlementAccounts[string(code)]
@@ -28,6 +76,8 @@ func (l *sequentialLedger) setSettlementAccount(call *ledgerCall, data []byte) p
 	code, accountID, _ := payment.DecodeSetSettlementAccount(data)
 	member := call.getMember()
 	account, reason := l.findAccount(call.committee.Version, accountID, member)
+	hasVersion6 := call.committee.Version >= protocol.Version6
+	_, isMapped := l.acceptance.settlementAccounts[string(code)]
 	switch {
 	case !l.mayMapBankCode(member, code):
 		return payment.ReasonBankCodeNotOwned
@@ -37,11 +87,15 @@ func (l *sequentialLedger) setSettlementAccount(call *ledgerCall, data []byte) p
 		return payment.ReasonNotAuthorized
 	case l.statuses[account.index] == payment.AccountClosed:
 		return payment.ReasonAccountClosed
-	case l.hasOtherAccount(string(code), account):
+	case (!hasVersion6 || !isMapped) && l.hasOtherAccount(string(code), account):
 		return payment.ReasonBankCodeInUse
+	case hasVersion6:
+		reason = l.admitMapping(call, string(code), account)
 	}
-	l.acceptance.settlementAccounts[string(code)] = account
-	return payment.ReasonNone
+	if reason == payment.ReasonNone {
+		l.acceptance.settlementAccounts[string(code)] = account
+	}
+	return reason
 }
 
 func (l *sequentialLedger) mayMapBankCode(member int, code []byte) bool {

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"slices"
+
+	"mirova.example/viewsync/payment"
+)
+
+// The ID of a reserved payment is in the partition of its reservation, while its outcome has the business day of the
+// decision. From versionOutcomeRetention, that partition is kept until the day of the decision leaves the window.
+
+// encodedRetention is partition.lastDecisionDay in a snapshot.
+type encodedRetention struct {
+	Member                     uint16
+	Partition, LastDecisionDay payment.Date
+}
+
+// retainPartition follows the decision on a dated payment that member reserved in block sequence. It retains no
+// partition before the cutoff, so a member has at most two windows of them.
+func (s *state) retainPartition(member int, sequence uint64) {
+	if s.version < versionOutcomeRetention || sequence >= s.day.firstSequence {
+		return
+	}
+	day := s.findDay(sequence, sequence).Partition
+	if day >= s.calendar.Cutoff {
+		p := &s.payers[member]
+		p.partitions[p.findPartition(day)].lastDecisionDay = s.calendar.Today
+	}
+}
+
+// dropPartitions removes the dated partitions before the first that has a record or a decision from cutoff on.
+func (p *payer) dropPartitions(cutoff payment.Date) {
+	first := p.findPartition(1)
+	end := first
+	for end < len(p.partitions) && max(p.partitions[end].date, p.partitions[end].lastDecisionDay) < cutoff {
+		end++
+	}
+	p.partitions = slices.Delete(p.partitions, first, end)
+}
+
+// getRetentionCutoff returns the day before which the member has no dated partition. It never decreases.
+func (p *payer) getRetentionCutoff(cutoff payment.Date) payment.Date {
+	if first := p.findPartition(1); first < len(p.partitions) {
+		return min(p.partitions[first].date, cutoff)
+	}
+	return cutoff
+}
+
+func (s *state) appendRetentions(buffer []byte) []byte {
+	var retentions []encodedRetention
+	for member := range s.payers {
+		for _, current := range s.payers[member].partitions {
+			if current.lastDecisionDay != 0 {
+				retentions = append(retentions, encodedRetention{uint16(member), current.date, current.lastDecisionDay})
+			}
+		}
+	}
+	return appendList(buffer, retentions)
+}
+
+func (d *stateDecoder) decodeRetentions(payers []payer) {
+	for _, retention := range decodeList[encodedRetention](d) {
+		d.requireBelow("member of a retained partition", int(retention.Member), len(payers))
+		if d.err != nil {
+			return
+		}
+		p := &payers[retention.Member]
+		index := p.findPartition(retention.Partition)
+		d.requireBelow("index of a retained partition", index, len(p.partitions))
+		if d.err != nil {
+			return
+		}
+		p.partitions[index].lastDecisionDay = retention.LastDecisionDay
+	}
+}

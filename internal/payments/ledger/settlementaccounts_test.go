@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+const germanBankCode, customerIBAN = "DE37040044", "DE62370400440532013001"
+
+func encodeMapping(code, accountID string) []byte {
+	return requireValue(payment.AppendSetSettlementAccount(nil, code, accountID))
+}
+
+// encodeHiddenTransfer hides customerIBAN. Member m has the gateway key 2m+1.
+func encodeHiddenTransfer(transfer payment.Transfer, payer, payee int) []byte {
+	instruction := decodeInstruction(encodePayment(transfer))
+	instruction.HideAccounts(transfer.Debtor == customerIBAN, transfer.Creditor == customerIBAN)
+	header := instruction.AppendEnvelopeHeader(nil, payment.KeyNumber(2*payer+1), payment.KeyNumber(2*payee+1), [payment.EnvelopeSaltSize]byte{})
+	return append(header, make([]byte, 64+payment.EnvelopeTagSize)...)
+}
+
+// newMappingHarness returns member 0, and member 1, which has germanBankCode and the accounts "first" and "second".
+func newMappingHarness(t *testing.T) (h *harness, payer, bank testSession) {
+	h = newHarness(t, Rules{DuplicateWindowDays: 2, BankCodes: map[string]int{germanBankCode: 1}}).beginVersion2().beginVersion5()
+	bank = h.openSession(2, 1).claimFence()
+	bank.requireReason(encodeOpen("first"), payment.ReasonNone)
+	bank.requireReason(encodeOpen("second"), payment.ReasonNone)
+	return h, h.openSession(0, 1).claimFence(), bank
+}
+
+func TestCodeThatIsMappedToAnIBANUnderItCanMove(t *testing.T) {
+	h, payer, bank := newMappingHarness(t)
+	bank.requireReason(encodeOpen(germanIBAN), payment.ReasonNone)
+	bank.requireReason(encodeMapping(germanBankCode, germanIBAN), payment.ReasonNone)
+	bank.requireReason(encodeMapping(germanBankCode, "second"), payment.ReasonBankCodeInUse)
+	h.beginVersion6()
+	bank.requireReason(encodeMapping(germanBankCode, "second"), payment.ReasonNone)
+	h.applyMotion("bank-code " + germanBankCode + " 2")
+	h.openSession(4, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
+
+	require.Equal(t, payer.requireReason(encodeHiddenTransfer(payment.Transfer{Creditor: customerIBAN}, 0, 2), payment.ReasonNone).CreditorMember, 2)
+	require.Equal(t, payer.requireReason(encodePayment(payment.Transfer{Creditor: germanIBAN}), payment.ReasonNone).CreditorMember, 1)
+	digests := requireValue(payment.DecodeAccountDigests(h.queryAs(0, payment.AppendQueryAccountDigests(nil))))
+	require.DeepEqual(t, digests, []payment.AccountDigest{payment.NewAccountDigest(germanIBAN)})
+}
+
+func TestReturnDebitsTheSettlementAccountThatReceivedItsOriginal(t *testing.T) {
+	h, payer, bank := newMappingHarness(t)
+	h.beginVersion6()
+	var returns [][]byte
+	for _, accountID := range []string{"first", "second", getGeneratedID(1)} {
+		bank.requireReason(encodeMapping(germanBankCode, accountID), payment.ReasonNone)
+		payer.requireReason(encodeHiddenTransfer(payment.Transfer{Creditor: customerIBAN}, 0, 1), payment.ReasonNone)
+		original := payment.Original{Sequence: h.block.Sequence, Index: 5, ID: "p", Amount: 10}
+		returned := payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), Amount: 5, Original: original}
+		returns = append(returns, encodeHiddenTransfer(returned, 1, 0))
+	}
+	h.advanceDays(2)
+	requireBalances := func(expected ...int64) {
+		t.Helper()
+		require.DeepEqual(t, []int64{bank.getBalance("first"), bank.getBalance("second"), bank.getBalance(getGeneratedID(1)) - payment.GeneratedBalance}, expected)
+	}
+	for _, returned := range returns {
+		bank.requireReason(returned, payment.ReasonNone)
+	}
+	requireBalances(5, 5, 5)
+
+	// The current settlement account stands in for a closed one.
+	bank.requireReason(returns[0], payment.ReasonNone)
+	bank.requireReason(requireValue(payment.AppendSetStatus(nil, "first", payment.AccountClosed)), payment.ReasonNone)
+	bank.requireReason(returns[0], payment.ReasonNone)
+	requireBalances(0, 5, 0)
+}
+
+func TestMovesAreLimitedForEachOwnerWithinTheWindow(t *testing.T) {
+	h, _, bank := newMappingHarness(t)
+	h.beginVersion6()
+	mappings := [][]byte{encodeMapping(germanBankCode, "first"), encodeMapping(germanBankCode, "second")}
+	for index := range 1 + payment.MaxMappingMoves {
+		bank.requireReason(mappings[index%2], payment.ReasonNone)
+	}
+	bank.requireReason(mappings[0], payment.ReasonNone)
+	bank.requireReason(mappings[1], payment.ReasonAccountLimit)
+	h.applyMotion("bank-code " + germanBankCode + " 2")
+	h.openSession(4, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
+	h.applyMotion("bank-code " + germanBankCode + " 1")
+	h.advanceDays(2)
+	bank.requireReason(mappings[1], payment.ReasonAccountLimit)
+	h.advanceDays(1)
+	bank.requireReason(mappings[1], payment.ReasonNone)
+}
+
+func formatBankCode(number int) string { return fmt.Sprintf("DE%08d", number) }
+
+// mapBankCodes maps count codes below the number end, in descending order, and returns the number of successes.
+func (h *harness) mapBankCodes(member, end, count int) (mappedCount int) {
+	h.block.Sequence++
+	request := &application.Request{Context: h.block}
+	request.Member = member
+	for offset := range count {
+		request.Instructions = append(request.Instructions, encodeMapping(formatBankCode(end-1-offset), getGeneratedID(member)))
+	}
+	var results resultList
+	h.ledger.Execute(request, &results)
+	return len(slices.DeleteFunc(results, func(result payment.Result) bool { return result.Reason == payment.ReasonAccountLimit }))
+}
+
+func TestMemberOfATrialClusterCannotExhaustTheMappings(t *testing.T) {
+	h := newHarness(t, Rules{IsTrial: true, BankCodes: map[string]int{germanBankCode: 0}}).beginVersion2().beginVersion6()
+	require.Equal(t, h.mapBankCodes(0, 1000, 1000), payment.MaxUnassignedMappings)
+	h.openSession(0, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(0)), payment.ReasonNone)
+	require.Equal(t, h.mapBankCodes(0, 2000, 1), 0)
+	require.Equal(t, h.mapBankCodes(1, 2000, 1), 1)
+}
+
+func TestEveryMappedCodeIsListed(t *testing.T) {
+	const codeCount = payment.MaxListedBankCodes + 10
+	rules := Rules{BankCodes: map[string]int{}}
+	for number := range codeCount {
+		rules.BankCodes[formatBankCode(number)] = 0
+	}
+	h := newHarness(t, rules).beginVersion2().beginVersion6()
+	require.Equal(t, h.mapBankCodes(0, codeCount, codeCount), payment.MaxListedBankCodes)
+	listing := requireValue(payment.DecodeBankCodeListing(h.queryAs(1, payment.AppendQueryBankCodes(nil, 0))))
+	require.Equal(t, len(listing.Codes), payment.MaxListedBankCodes)
+	for index, listed := range listing.Codes {
+		require.Equal(t, listed.IsMapped && listed.Code == padBankCode([]byte(formatBankCode(10+index))), true)
+	}
+}
+
+// Version 5 has no limit, so its history can have this many.
+func BenchmarkDescendingMappings(b *testing.B) {
+	const codeCount = 200_000
+	for b.Loop() {
+		ledger := New(Config{MemberCount: 1, AccountCount: 1, Rules: Rules{IsTrial: true}})
+		require.NoError(b, ledger.LoadGenesis())
+		ledger.BeginEpoch(application.Epoch{Version: 5, MemberCount: 1})
+		(&harness{ledger: ledger}).mapBankCodes(0, codeCount, codeCount)
+	}
+}

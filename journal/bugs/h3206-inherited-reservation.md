@@ -1,0 +1,13 @@
+# H3206: the new owner of an account could not release its reservation
+
+An independent test of the payment semantics removed a payer and reassigned its accounts while a payment was reserved and the payee's gateway was down. The new owner's position lacked the amount, and it stayed reserved.
+
+A reservation stays with the member that made it. In version 6, the position, the list of overdue reservations and a release also cover the former members whose accounts the caller owns.
+Moving the reservations was rejected, because the new owner would have to record outcomes of payments that its outbox lacks. Releasing them at the vote would leave the payee without an outcome in history.
+The ledger's rule alone left the amount reserved on a real cluster, because the gateway looked for the transfer only among its member's entries. It now also reads the whole block.
+`TestNewOwnerSeesAndReleasesInheritedReservations` and `TestGatewayReleasesAnInheritedReservation` show the fix.
+
+## The release at an epoch change
+
+A test of the core suspected, from reading, that the release after both parties have left was marked with the block of the last request. `TestReleaseAtAnEpochChangeIsListedAsAChangeOfThatBlock` confirmed it:
+the list of changed balances omitted that one. `application.Epoch` now names its block. No result or snapshot changes.

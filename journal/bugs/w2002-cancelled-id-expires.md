@@ -1,0 +1,15 @@
+# W2002, with the 409 of W3017: a cancelled payment settled after the window
+
+A test of suspected wrong answers showed both on a cluster with short business days.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Eight days after `cancelled`, the ID settled with a newer date or none | A dated cancellation expired like a payment | Version 6 records it as undated |
+| A cancellation got 409 `future_date`, and a held copy of the payment settled when its date came | The refusal record had the current day, and expired first | The gateway writes that record without a date, in every version |
+
+An expiry stays dated. Gateways order those without a request, in large numbers during an outage, and promise nothing beyond the payment's own window.
+
+The cost is that of any undated record: its ID is never free again, and a rebuild of the outbox without a checkpoint needs its block, however old.
+Cancellations from before version 6 still expire. So does the record of a lookup's 404, because one that never expired would let any reader grow the outbox without bound.
+
+Tests: `TestCancelledIDStaysUsedAfterTheWindow`, `TestRefusedCancellationStopsACopyWhoseDateIsBeyondTheWindow` and `TestCancellationIsUndatedAndExpiryIsDated`.

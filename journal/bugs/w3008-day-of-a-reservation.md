@@ -1,0 +1,21 @@
+# W3008: the day of a reservation was confused with that of its decision
+
+An independent record of clients' requests found the first symptom, and a test of suspected wrong answers the second. Both need a payment that is reserved on day D and accepted on D+1.
+
+**Its ID left the window a day early.** The outcome reports D+1, while the record with the ID is in the partition of D. In version 6, the decision marks that partition, and the ledger keeps it
+until D+1 leaves the window. Read payer gives the member the earlier cutoff, which every gateway already follows, so those of v0.5.0 are fixed too. The check of a payment's date keeps the common cutoff.
+
+| Rejected | Why |
+|---|---|
+| The gateway keeps the partition longer by itself | The ledger would have dropped its digest, so after a lost disk nothing could prove it, and a 404 would be false |
+| Record the reservation in the partition of its deadline | A gateway of v0.5.0 would report that day for a payment that was accepted before the close |
+| Record such reservations as undated | At 40,000 a second, that is 280,000 records a day which never expire |
+| Hold back the common cutoff | One member's payment would lengthen everybody's time for returns |
+| Apply the member's cutoff to dates too | A new settlement agent could repeat a funding that the ledger's list has dropped |
+
+The cost is one more day in the outbox of a member that has such a payment, whose other IDs of D are then also held a day longer.
+
+**Its return by the date of the reserved pacs.008 got `unknown_original`.** The gateway now reads the blocks of the named day, once for each closed day, and the date also matches a payment that was reserved in them.
+Accepting the day before for any accepted payment was simpler, but makes a `TxId` that a bank reuses daily ambiguous. This fix needs no protocol version.
+
+Tests: `TestAcceptedPaymentIsHeldForTheWindowAfterItsDecision`, `TestReturnMayNameTheDayOfTheReservation` and `TestPartitionIsRetainedForTheWindowAfterADecision`.
