@@ -7,4 +7,5 @@ served any member. In version 6 it ends at once for a participant, which can nev
 
 A longer hash in the listing would break gateways of v0.5.0, and 40,000 codes would not fit a response. Asking the replicas whether the IBAN exists would disclose it. Version 6 therefore answers a second query,
 with 128 bits of SHA-256 for each account under a mapped code. A gateway makes it only when such an account is new to it, and computes a digest only for an IBAN with the right CRC-32.
-Under version 5 it still has the CRC-32 alone. `TestCustomerWithTheChecksumOfTheSettlementAccountStaysPrivate` shows the fix.
+It still has the CRC-32 alone under version 5, and until it learns of the mapping, since an ordered read for each payment to a code's only account would double its latency.
+`TestCustomerWithTheChecksumOfTheSettlementAccountStaysPrivate` shows the fix.

@@ -31,8 +31,12 @@ func (s *Sealer) loadOwners(ctx context.Context, earliestTime time.Duration) (*c
 	reads.Go(func() error { return s.config.ConfirmKeys(ctx) })
 	// The reader also learns of every epoch up to the barrier from this query, and so of the keys of members with a replica.
 	reads.Go(func() (err error) {
-		loaded.table, err = s.readTable(ctx, loaded.table)
-		return err
+		previous := loaded.table
+		loaded.table, err = s.readTable(ctx, previous)
+		if err != nil {
+			return err
+		}
+		return s.loadAccountDigests(ctx, loaded.table, previous)
 	})
 	if err := reads.Wait(); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"mirova.example/viewsync/payment"
 )
@@ -27,6 +28,9 @@ type ownerTable struct {
 	codes                       map[payment.PaddedBankCode]payment.BankCodeOwner
 	// formerMembers maps a member that has left to the owner of its accounts.
 	formerMembers map[int]int
+	// mappedAccountCount counts the mapped codes that have an account under them. accountDigests covers those, unless it is nil.
+	mappedAccountCount int
+	accountDigests     atomic.Pointer[accountDigestSet]
 
 	// mutex guards accounts, which holds the owners of existing accounts that codes does not cover.
 	mutex    sync.RWMutex
@@ -41,6 +45,9 @@ func newOwnerTable(listing *payment.BankCodeListing) *ownerTable {
 	for _, listed := range listing.Codes {
 		table.codes[listed.Code] = listed
 		table.hasMappedCodes = table.hasMappedCodes || listed.IsMapped
+		if listed.IsMapped && listed.FirstAccountHash != 0 {
+			table.mappedAccountCount++
+		}
 	}
 	for _, former := range listing.FormerMembers {
 		table.formerMembers[int(former.Member)] = int(former.Owner)
@@ -62,14 +69,23 @@ func (t *ownerTable) findBankCode(account []byte) (_ payment.BankCodeOwner, exis
 	if !listed.HasOwner || !payment.IsValidIBAN(id) {
 		return payment.BankCodeOwner{}, false
 	}
+	// After a move of the mapping, an account under a mapped code is not the settlement account, and may have another owner.
+	if listed.IsMapped {
+		if isAccount, isExact := t.isLedgerAccount(id, listed); isAccount && isExact {
+			return payment.BankCodeOwner{}, false
+		}
+	}
 	return listed, true
 }
 
 // classifyAccount returns what a later table can say about the normalized id.
 func (t *ownerTable) classifyAccount(id string) accountClass {
 	listed := t.getEntry(id)
-	switch {
-	case listed.HasSeveralAccounts, !payment.IsValidIBAN(id), listed.FirstAccountHash == payment.HashAccountID(id):
+	if listed.HasSeveralAccounts || !payment.IsValidIBAN(id) {
+		return classPublic
+	}
+	switch isAccount, _ := t.isLedgerAccount(id, listed); {
+	case isAccount:
 		return classPublic
 	case listed.IsMapped:
 		return classCustomer
