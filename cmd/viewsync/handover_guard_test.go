@@ -106,3 +106,23 @@ func TestSeparateGatewayOfAParticipantHandsOverItsKey(t *testing.T) {
 	remote.kill()
 	requireContains(t, participant.runCommand("statement --date current"), "for opening")
 }
+
+func TestRotationWithCopiedNextKeysReportsThatTheirOriginKeepsAccess(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	c.runCommand(3, "keys rotate --prepare")
+	c.Kill(3)
+	secondSite := t.TempDir()
+	entries, err := os.ReadDir(c.getPath(3))
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			content, err := os.ReadFile(c.getPath(3, entry.Name()))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(secondSite, entry.Name()), content, 0o600))
+		}
+	}
+	requireSuccess(t, "keys", "rotate", "--prepare", "--dir", secondSite)
+	requireFailure(t, "prepared in another directory", "keys", "rotate", "--dir", secondSite)
+	requireContains(t, requireSuccess(t, "keys", "rotate", "--dir", secondSite), "in epoch 2")
+	requireFailure(t, "retired", c.getArguments(3, "members list")...)
+}

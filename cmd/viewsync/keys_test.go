@@ -120,7 +120,7 @@ func TestRotationAfterAnInterruptedOneRetiresEveryEarlierKey(t *testing.T) {
 				for _, path := range append(keyPaths, c.getPath(3, config.ClusterFileName), c.getPath(3, config.DescriptorFileName)) {
 					require.NoError(t, os.Link(path, filepath.Join(copyPath, filepath.Base(path))))
 				}
-				requireContains(t, requireSuccess(t, "keys", "rotate", "--dir", copyPath), "in epoch 1")
+				requireFailure(t, "keys are now in force", "keys", "rotate", "--dir", copyPath)
 			}
 			c.runCommand(3, "keys rotate")
 			holder, err := client.New(c.Config, leakedKey)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"mirova.example/viewsync/internal/config"
@@ -17,10 +16,6 @@ import (
 	"mirova.example/viewsync/internal/protocol/signing"
 	"mirova.example/viewsync/internal/storage"
 )
-
-// unpreparedMarkerName names an empty file that exists while the next keys are those of RotateKeys, not of PrepareKeys.
-// Without it, other hosts may hold them and no later ones.
-const unpreparedMarkerName = "rotation.unprepared"
 
 // lockKeys excludes other rotations until the result is closed. It also checks that whoever reads the current
 // keys can read files of this process.
@@ -52,14 +47,21 @@ func (m *Member) PrepareKeys(ctx context.Context) error {
 	if err := m.checkGatewayKey(true); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(m.getMarkerPath()); err != nil {
+	origin, err := m.findNextKeyOrigin()
+	if err != nil {
 		return err
 	}
-	_, err = m.directory.PrepareNextKeys()
-	return err
+	if origin == originNone {
+		// Keys that an interruption leaves then count as generated here.
+		if err := m.markUnprepared(); err != nil {
+			return err
+		}
+	}
+	if _, err := m.directory.PrepareNextKeys(); err != nil || origin == originCopied {
+		return err
+	}
+	return m.markPrepared()
 }
-
-func (m *Member) getMarkerPath() string { return filepath.Join(m.directory.Path, unpreparedMarkerName) }
 
 // RotateKeys replaces the member's three keys and returns once the new ones are in force. They are durable
 // before the cluster hears of them, and the old ones stay until a proof of their retirement is durable and the
@@ -72,12 +74,12 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	entries, err := os.ReadDir(m.directory.Path)
+	origin, err := m.findNextKeyOrigin()
 	if err != nil {
 		return err
 	}
-	hasNextKeys := slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return config.IsNextKeyFileName(entry.Name()) })
-	isPrepared := hasNextKeys && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == unpreparedMarkerName })
+	hasNextKeys := origin != originNone
+	isPrepared := origin == originPrepared || origin == originCopied
 	installedCount, err := m.installKeys(ctx)
 	if err == nil {
 		err = m.checkGatewayKey(isPrepared)
@@ -89,7 +91,7 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 		return fmt.Errorf("no key was replaced: the *%s keys were in force already, and their rotation is now complete. "+
 			"To replace them, as after a leak, run the command again, with --prepare first if other hosts need the keys", config.NextKeySuffix)
 	case isPrepared:
-		return adviseKeepingNextKeys(m.enactNextKeys(ctx))
+		return m.enactPreparedKeys(ctx, origin)
 	case hasNextKeys && installedCount == 0:
 		// These keys may have leaked with the current ones, but cannot be deleted, since the cluster may have accepted them.
 		if err := m.enactNextKeys(ctx); err != nil {
@@ -103,11 +105,23 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 	return err
 }
 
+// enactPreparedKeys is enactNextKeys for the keys of PrepareKeys. It does not replace copied ones by itself, because the
+// directory of their origin may be the one that the member's replica reads.
+func (m *Member) enactPreparedKeys(ctx context.Context, origin nextKeyOrigin) error {
+	if err := m.enactNextKeys(ctx); err != nil {
+		return adviseKeepingNextKeys(err)
+	}
+	if origin == originCopied {
+		return fmt.Errorf("the *%s keys are now in force, but they were prepared in another directory, which can still vote and pay with them. "+
+			"To lock it out, as when moving to a second site, run the command again. Otherwise the rotation is complete", config.NextKeySuffix)
+	}
+	return m.removeMarker(preparedMarkerName)
+}
+
 // enactFreshKeys is enactNextKeys for a directory without next keys. If the cluster or the replica refuses them, it removes
 // them: no other request holds them, and they would cost the next rotation a second own change.
 func (m *Member) enactFreshKeys(ctx context.Context) error {
-	// PrepareNextKeys syncs the directory.
-	if err := os.WriteFile(m.getMarkerPath(), nil, 0o600); err != nil {
+	if err := m.markUnprepared(); err != nil {
 		return err
 	}
 	err := m.enactNextKeys(ctx)
@@ -118,7 +132,7 @@ func (m *Member) enactFreshKeys(ctx context.Context) error {
 	} else if err != nil {
 		return adviseKeepingNextKeys(err)
 	}
-	return errors.Join(err, os.Remove(m.getMarkerPath()))
+	return errors.Join(err, m.removeMarker(unpreparedMarkerName))
 }
 
 func adviseKeepingNextKeys(err error) error {
