@@ -33,7 +33,7 @@ type Opener interface {
 	RaiseMinimumSequence(sequence protocol.Sequence)
 }
 
-// sealOperations sets sealed of each transfer that may execute.
+// sealOperations sets sealed of each transfer that may execute, or refuses it.
 func (t *Term) sealOperations(operations []*operation) error {
 	transfers := make([]sealing.Transfer, 0, len(operations))
 	for _, current := range operations {
@@ -51,12 +51,27 @@ func (t *Term) sealOperations(operations []*operation) error {
 		return fmt.Errorf("%w: %w", ErrFieldUnavailable, err)
 	}
 	for _, current := range operations {
-		if current.needsSealing() {
-			current.sealed = transfers[0].Data
-			transfers = transfers[1:]
+		if !current.needsSealing() {
+			continue
 		}
+		if transfers[0].HasMistypedIBAN {
+			current.refuseMistypedIBAN(t.calendar.Load())
+		} else {
+			current.sealed = transfers[0].Data
+		}
+		transfers = transfers[1:]
 	}
 	return nil
+}
+
+// refuseMistypedIBAN needs no record, because a bank code stays mapped for ever.
+func (o *operation) refuseMistypedIBAN(current *calendar) {
+	o.isPermanent = true
+	o.reason = payment.ReasonUnknownAccount
+	// An earlier release may have paid it before its identifier expired.
+	if o.hasExpired(current.floor.Cutoff) {
+		o.reason = payment.ReasonExpiredDate
+	}
 }
 
 func (o *operation) needsSealing() bool {

@@ -46,6 +46,8 @@ type selection struct {
 	start       api.Position
 	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
 	isReserved bool
+	// omitsForeignRejections hides the reservations of other payers that ended without settling.
+	omitsForeignRejections bool
 	// documents, unless it is nil, sets api.OrderedPayment.Document.
 	documents *documentFormatter
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
@@ -117,6 +119,7 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		selected.existingSequence = head
 	} else if isIncoming || !canReadAll(ctx) || s.Reader.IsParticipant() {
 		selected.readEntries = s.Statements.NewPaymentReader(isIncoming).ReadEntries
+		selected.omitsForeignRejections = !canReadAll(ctx)
 	}
 	return serve(selected)
 }
@@ -135,6 +138,8 @@ func (s *Server) readHead(ctx context.Context) (protocol.Sequence, error) {
 	if err != nil {
 		return 0, err
 	}
+	// The keyring then finds every handover that precedes the call.
+	s.Reader.RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
 	return protocol.Sequence(reply.Sequence), nil
 }
 
@@ -148,6 +153,9 @@ func (s *selection) selectPayment(ctx context.Context, entry *query.Entry) (*api
 		decodeEntry = api.DecodeReservedEntry
 	}
 	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
+	if s.omitsForeignRejections && ordered != nil && ordered.Member != s.Member && ordered.Status != payment.StatusSettled {
+		return nil, err
+	}
 	if ordered == nil || s.documents == nil {
 		return ordered, err
 	}

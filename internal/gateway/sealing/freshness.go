@@ -129,8 +129,8 @@ func (s *Sealer) confirmOwners(ctx context.Context, earliestTime time.Duration) 
 	return owners.table, nil
 }
 
-// FindCustomers reports for each of accountIDs whether it is an IBAN behind a settlement account. No such account can ever be
-// on the ledger, and no replica may see its ID.
+// FindCustomers reports for each of accountIDs whether it is an IBAN behind a settlement account, even a mistyped one. No such
+// account can ever be on the ledger, and no replica may see its ID.
 func (s *Sealer) FindCustomers(ctx context.Context, accountIDs ...string) (isCustomer []bool, err error) {
 	callTime := s.config.ReadClock()
 	var table *ownerTable
@@ -145,7 +145,8 @@ func (s *Sealer) FindCustomers(ctx context.Context, accountIDs ...string) (isCus
 	}
 	isCustomer = make([]bool, len(accountIDs))
 	for index := 0; table != nil && index < len(accountIDs); index++ {
-		isCustomer[index] = classifyAccount(accountIDs[index]) == classCustomer
+		class := classifyAccount(accountIDs[index])
+		isCustomer[index] = class == classCustomer || class == classMistyped
 	}
 	return isCustomer, err
 }

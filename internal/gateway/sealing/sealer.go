@@ -70,6 +70,8 @@ type Transfer struct {
 	Data []byte
 	// BankCodes marks the accounts in Data that the ledger must get as bank codes.
 	BankCodes payment.BankCodeAccounts
+	// HasMistypedIBAN is a result of SealTransfers. Data is then unchanged, and must not be sent.
+	HasMistypedIBAN bool
 }
 
 // SealTransfers replaces Data of each of transfers, which have no envelope, unless the cluster has not reached
@@ -137,7 +139,12 @@ func (r *sealingRun) sealForKnownOwners(transfers []*Transfer) (unsealed []*Tran
 	unsealed = transfers[:0]
 	for _, transfer := range transfers {
 		r.decodeTransfer(transfer)
-		isUndecided := !r.isTableCurrent && (r.isUndecided(r.instruction.Account) || r.isUndecided(r.instruction.Creditor))
+		classes := [...]accountClass{r.classifyAccount(r.instruction.Account), r.classifyAccount(r.instruction.Creditor)}
+		if slices.Contains(classes[:], classMistyped) {
+			transfer.HasMistypedIBAN = true
+			continue
+		}
+		isUndecided := !r.isTableCurrent && slices.Contains(classes[:], classUndecided)
 		r.hasUndecidedAccount = r.hasUndecidedAccount || isUndecided
 		recipient, isKnown := r.findRecipient()
 		if isUndecided || !isKnown || !r.isTableFresh && r.instruction.NeedsEnvelope() {
@@ -152,8 +159,14 @@ func (r *sealingRun) sealForKnownOwners(transfers []*Transfer) (unsealed []*Tran
 	return unsealed, nil
 }
 
-func (r *sealingRun) isUndecided(account []byte) bool {
-	return r.table.classifyAccount(string(account)) == classUndecided
+// classifyAccount takes an account of the decoded transfer.
+func (r *sealingRun) classifyAccount(account []byte) accountClass {
+	class := r.table.classifyAccount(string(account))
+	// The ledger accepts an IBAN of the wrong size, so a payment of an earlier release may have one, and its return must too.
+	if class == classMistyped && r.instruction.Purpose == payment.PurposeReturn && payment.IsValidIBAN(string(account)) {
+		return classCustomer
+	}
+	return class
 }
 
 // decodeTransfer also moves the IBANs behind settlement accounts into the envelope.

@@ -14,11 +14,13 @@ const maxCachedAccounts = 1 << 20
 type accountClass uint8
 
 const (
-	// classUndecided becomes classCustomer if its bank code is mapped. The other classes are final.
+	// classUndecided becomes classCustomer or classMistyped if its bank code is mapped. The other classes are final.
 	classUndecided accountClass = iota
 	classPublic
 	// classCustomer is an IBAN behind a settlement account.
 	classCustomer
+	// classMistyped is an incorrect IBAN under a mapped bank code, which may show most of a customer's account number.
+	classMistyped
 )
 
 // ownerTable holds what f+1 replicas have reported under one payment.BankCodeListing. It is safe for concurrent use.
@@ -81,14 +83,27 @@ func (t *ownerTable) findBankCode(account []byte) (_ payment.BankCodeOwner, exis
 // classifyAccount returns what a later table can say about the normalized id.
 func (t *ownerTable) classifyAccount(id string) accountClass {
 	listed := t.getEntry(id)
-	if listed.HasSeveralAccounts || !payment.IsValidIBAN(id) {
+	if listed.HasSeveralAccounts {
 		return classPublic
 	}
-	switch isAccount, _ := t.isLedgerAccount(id, listed); {
-	case isAccount:
+	isValid := payment.IsValidIBAN(id)
+	if isAccount, _ := t.isLedgerAccount(id, listed); isAccount && isValid {
 		return classPublic
+	}
+	mappedClass := classCustomer
+	if bankCode, isMistyped := payment.FindMistypedBankCode(id); isMistyped {
+		var code payment.PaddedBankCode
+		copy(code[:], bankCode)
+		listed = t.codes[code]
+		mappedClass = classMistyped
+	} else if !isValid {
+		return classPublic
+	}
+	switch {
 	case listed.IsMapped:
-		return classCustomer
+		return mappedClass
+	case listed.HasSeveralAccounts:
+		return classPublic
 	}
 	return classUndecided
 }

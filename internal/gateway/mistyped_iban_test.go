@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/envelope"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+var shortGermanIBAN = payment.NewIBAN("DE", "37040044053201300")
+
+func TestMistypedCustomerIBANIsRefusedAndNeverSent(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.assignBankCode(germanBankCode, "1")
+	payer, payee := cluster.startPayer(), cluster.startGateway(1)
+	payer.requireSettled(newPrivatePayment("loads the bank codes"))
+	payee.setSettlementAccount(germanBankCode, getAccountID(1))
+	for index, id := range []string{"DE88370400440532013000", "DE89-3704-0044-0532-0130-00", "IBAN" + germanIBAN, shortGermanIBAN} {
+		mistyped, valid := newPayment(fmt.Sprint("mistyped-", index), "1"), newPayment(fmt.Sprint("valid-", index), "1")
+		mistyped.Creditor = id
+		valid.Creditor = germanIBAN
+		outcome := payer.submitPayment(mistyped, http.StatusConflict)
+		require.Equal(t, outcome.Status+" "+outcome.Reason, "rejected unknown_account")
+		payer.requireOutcomes("unknown_account settled", mistyped, valid)
+		outcome = payee.submitPayment(api.Payment{ID: "debit", Debtor: id, Creditor: getAccountID(0), Amount: "1"}, http.StatusConflict)
+		require.Equal(t, outcome.Reason, "unknown_account")
+		payee.requireError(http.MethodGet, api.GetAccountPath(id), nil, http.StatusNotFound, "unknown_account", "")
+		require.Equal(t, cluster.hasReceived(id), false)
+
+		mistyped.Creditor = germanIBAN
+		payer.requireSettled(mistyped)
+	}
+	cluster.requireTotalPaid(900)
+}
+
+func TestSavedPaymentToAnIBANOfTheWrongSizeRepeatsAndCanBeReturned(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.assignBankCode(germanBankCode, "1")
+	payee, saved := cluster.startGateway(1), newPayment("p", "1")
+	payee.setSettlementAccount(germanBankCode, getAccountID(1))
+	saved.Creditor = shortGermanIBAN
+	encoded, err := saved.EncodeInstruction(modelCurrency)
+	require.NoError(t, err)
+	var transfer payment.Instruction
+	require.NoError(t, transfer.Decode(encoded))
+	transfer.HideAccounts(false, true)
+	sealed, err := cluster.listKeyrings()[0].(*envelope.Keyring).AppendSealed(nil, &transfer.Fields, 1)
+	require.NoError(t, err)
+	cluster.executeEncodedAsEarlierGateway(0, sealed)
+	cluster.requireTotalPaid(100)
+	cluster.startPayer().requireOutcomes("repeated", saved)
+	payee.requireSettled(api.Payment{ID: "r", Amount: "1", Purpose: "return", Original: &api.Original{ID: saved.ID}})
+	cluster.requireTotalPaid(0)
+}
+
+func TestMistypedIBANUnderAnUnmappedCodeIsRejectedByTheLedger(t *testing.T) {
+	payer, submitted := newScriptedCluster(t).startPayer(), newPayment("p", "1")
+	submitted.Creditor = "DE88370400440532013000"
+	require.Equal(t, payer.submitPayment(submitted, http.StatusOK).Reason, "unknown_account")
+}
