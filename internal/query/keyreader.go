@@ -68,7 +68,7 @@ func (k *KeyReader) ReadPage(ctx context.Context, first, last protocol.Sequence)
 func (r *Reader) ReadKeyPageFrom(ctx context.Context, replica protocol.MemberID, key protocol.KeyID, first, last protocol.Sequence) (*KeyHistory, error) {
 	history := &KeyHistory{}
 	return history, r.retryAcrossEpochs(func(committee *protocol.Committee) error {
-		answer, err := r.sendQuery(ctx, committee, replica, Request{Kind: KindKeyHistory, Key: key, First: first, Last: last})
+		answer, err := r.sendQuery(ctx, committee, replica, Request{Kind: KindKeyHistory, Key: key, First: first, Last: last, Listing: MayEndEarly})
 		if err == nil {
 			err = protocol.Decode(answer, history)
 		}

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/wait"
 )
 
 const (
@@ -40,6 +38,15 @@ func (h *LinkedHistory) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &h.Last)
 	protocol.Uint64(c, &h.Next)
 	protocol.List(c, &h.Entries, maxPageEntries)
+}
+
+func (h *LinkedHistory) countBlocks() (count uint32) {
+	for index, entry := range h.Entries {
+		if index == 0 || entry.Sequence != h.Entries[index-1].Sequence {
+			count++
+		}
+	}
+	return count
 }
 
 // ParticipantPage holds consecutive participants.
@@ -112,46 +119,6 @@ func (r *Reader) GetRequiredSequence() protocol.Sequence {
 // returns only the instructions that concern it.
 func (r *Reader) IsParticipant() bool { return r.links != nil }
 
-// linkCache is what a participant's reader remembers of the links between its blocks, which lead only backwards.
-type linkCache struct {
-	mutex sync.Mutex
-	// pageEnds holds blocks that concern the participant, about one for each page, in ascending order.
-	pageEnds []protocol.Sequence
-	// followTime is when the latest read that waits for new blocks began.
-	followTime time.Time
-}
-
-// findPageEnd returns the lowest known block from first on that concerns the participant, or else HeadSequence.
-func (l *linkCache) findPageEnd(first protocol.Sequence) protocol.Sequence {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if index, _ := slices.BinarySearch(l.pageEnds, first); index < len(l.pageEnds) {
-		return l.pageEnds[index]
-	}
-	return HeadSequence
-}
-
-func (l *linkCache) addPageEnd(sequence protocol.Sequence) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if index, exists := slices.BinarySearch(l.pageEnds, sequence); !exists {
-		l.pageEnds = slices.Insert(l.pageEnds, index, sequence)
-	}
-}
-
-// waitToFollow spaces the reads at the head. Each costs f+1 queries, and thousands of participants may follow.
-func (l *linkCache) waitToFollow(ctx context.Context) error {
-	l.mutex.Lock()
-	delay := max(followInterval-time.Since(l.followTime), 0)
-	if delay == 0 || time.Until(l.followTime) <= 0 {
-		l.followTime = time.Now().Add(delay)
-	} else {
-		delay = time.Until(l.followTime)
-	}
-	l.mutex.Unlock()
-	return wait.Sleep(ctx, delay)
-}
-
 // readLinkedEntries is ReadEntries for a participant. It follows the links down to block first, and keeps the ends of
 // the pages that it passes, so that a reader in ascending order reads each page at most twice.
 func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Sequence) ([]Entry, protocol.Sequence, error) {
@@ -160,6 +127,9 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 	// f+1 replicas have sent one, so the faulty ones cannot keep the read from reaching a correct one.
 	var skipped []protocol.MemberID
 	for {
+		if entries, next, isCached := r.links.findEntries(first, last); isCached {
+			return entries, next, nil
+		}
 		pageEnd := last
 		if first < last {
 			pageEnd = r.links.findPageEnd(first)
@@ -180,10 +150,11 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 				skipped = nil
 			}
 		case page.Next >= first:
+			r.links.addPage(first, &page.LinkedHistory)
 			r.links.addPageEnd(page.Next)
 		default:
-			entries := slices.DeleteFunc(page.Entries, func(entry Entry) bool { return entry.Sequence > last })
-			return entries, min(page.Last, last) + 1, nil
+			r.links.addPage(first, &page.LinkedHistory)
+			return selectEntries(page.Entries, first, last), min(page.Last, last) + 1, nil
 		}
 	}
 }
@@ -213,7 +184,7 @@ type receivedHistory struct {
 func (r *Reader) fetchLinkedHistory(
 	ctx context.Context, first, last protocol.Sequence, excluded []protocol.MemberID, skipPage func(*LinkedHistory) bool,
 ) (*receivedHistory, error) {
-	request := Request{Kind: KindLinkedHistory, First: first, Last: last}
+	request := Request{Kind: KindLinkedHistory, First: first, Last: last, Listing: MayEndEarly}
 	return fetchAnswerExcept(ctx, r, request, excluded, func(ctx context.Context, replica protocol.MemberID, answer []byte) (*receivedHistory, error) {
 		received := &receivedHistory{sender: replica}
 		page := &received.LinkedHistory
@@ -225,7 +196,7 @@ func (r *Reader) fetchLinkedHistory(
 		case page.Last < first || last != HeadSequence && page.Last != last:
 			return nil, fmt.Errorf("the page of blocks %d to %d ends at block %d", first, last, page.Last)
 		}
-		digest, err := r.fetchAgreedHash(ctx, Request{Kind: KindLinkedHistoryDigest, First: first, Last: page.Last})
+		digest, err := r.fetchAgreedHash(ctx, Request{Kind: KindLinkedHistoryDigest, First: first, Last: page.Last, Index: page.countBlocks()})
 		if err == nil && sha256.Sum256(answer) != digest {
 			err = fmt.Errorf("the page of blocks %d to %d does not have the agreed digest", first, page.Last)
 		}

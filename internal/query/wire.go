@@ -52,10 +52,15 @@ const (
 	// one down to block First.
 	KindLinkedHistory
 	// KindLinkedHistoryDigest asks for the SHA-256 hash of the answer to KindLinkedHistory, once block Last is executed.
+	// The page ends after Index blocks, unless that is 0.
 	KindLinkedHistoryDigest
 	// KindParticipants asks for a ParticipantPage with at most Listing entries from Index on, from a state not before block First.
 	KindParticipants
 )
+
+// MayEndEarly, as Request.Listing of KindKeyHistory or KindLinkedHistory, lets the replica end the page when it has read
+// for long, so that a slow archive gives short pages and no timeouts. Release v0.5.0 ignores it.
+const MayEndEarly = 1
 
 // Page limits. A page ends with the block that reaches one. Those of key histories are part of the
 // wire format, because replicas must agree on where a page ends.

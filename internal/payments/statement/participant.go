@@ -2,6 +2,7 @@ package statement
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -23,9 +24,14 @@ func (s *Source) readOwnExtract(ctx context.Context, first, last protocol.Sequen
 // scanOwnExtracts is query.Scan.Run for a participant.
 func (s *Source) scanOwnExtracts(ctx context.Context, first, last protocol.Sequence, consume func([]extract) error) error {
 	for first <= last {
+		linkCount := s.Reader.CountFollowedLinks()
 		pageContext, cancel := context.WithTimeout(ctx, s.Timeout)
 		extracts, err := s.readOwnExtract(pageContext, first, last)
 		cancel()
+		// The way back from the newest block may take many pages, and Timeout applies to each.
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && s.Reader.CountFollowedLinks() > linkCount {
+			continue
+		}
 		if err == nil {
 			err = consume(extracts)
 		}

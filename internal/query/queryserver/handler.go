@@ -124,7 +124,7 @@ func (h *Handler) encodeResponse(ctx context.Context, scan *scanner, key protoco
 func (h *Handler) answerQuery(ctx context.Context, scan *scanner, committee *protocol.Committee, key protocol.KeyID, request *query.Request) ([]byte, error) {
 	switch request.Kind {
 	case query.KindBlocks:
-		return scan.encodeAnswer(scan.readBlockPage(ctx, request.First, request.Last))
+		return scan.encodeAnswer(scan.readBlockPage(ctx, request))
 	case query.KindChain:
 		chain, err := scan.readChain(ctx, request.Last)
 		return chain[:], err

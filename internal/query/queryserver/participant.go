@@ -65,15 +65,23 @@ func (h *Handler) readLinkedHistory(ctx context.Context, scan *scanner, member p
 	if page.Last < first {
 		return page, nil
 	}
+	hasDeadlinePassed := newPageDeadline(request)
+	blockLimit := query.MaxKeyPageBlocks
+	if request.Index > 0 {
+		blockLimit = int(min(request.Index, query.MaxKeyPageBlocks))
+	}
 	page.Next, err = scan.findLinkedBlock(ctx, member, newest, first, page.Last, logged)
 	var blocks [][]query.Entry
-	for size := 0; err == nil && page.Next >= first && len(blocks) < query.MaxKeyPageBlocks && size < query.MaxParticipantPageBytes; {
+	for size := 0; err == nil && page.Next >= first && len(blocks) < blockLimit && size < query.MaxParticipantPageBytes; {
 		var part *participantBlock
 		if part, err = scan.readParticipantBlock(ctx, member, page.Next); err == nil {
 			blocks = append(blocks, part.linked)
 			page.Next = part.previousSequence
 			size += part.linkedSize
 			scan.bytesRead += part.linkedSize
+		}
+		if hasDeadlinePassed() {
+			break
 		}
 	}
 	if page.Next < first {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -22,6 +23,17 @@ const (
 	selectionCost      = 512
 	skippedByteDivisor = 32
 )
+
+// maxPageTime is the time after which a page ends, if its reader can verify a shorter one. It is below the reader's hedge delay.
+const maxPageTime = 250 * time.Millisecond
+
+// newPageDeadline returns a function that reports whether the page of request has used up its time.
+func newPageDeadline(request *query.Request) (hasPassed func() bool) {
+	isPage := request.Kind == query.KindKeyHistory || request.Kind == query.KindLinkedHistory
+	mayEndEarly := request.Kind == query.KindBlocks || isPage && request.Listing == query.MayEndEarly
+	start := time.Now()
+	return func() bool { return mayEndEarly && time.Since(start) > maxPageTime }
+}
 
 // scanner computes the answer to one query from a Source.
 type scanner struct {
@@ -42,10 +54,11 @@ func (s *scanner) readBlock(ctx context.Context, sequence protocol.Sequence) (pr
 	return block, nil
 }
 
-// readBlockPage reads from block start towards block end, in either direction. It stops before the
-// first block that the source lacks, and fails if that is start.
-func (s *scanner) readBlockPage(ctx context.Context, start, end protocol.Sequence) (*query.BlockPage, error) {
-	page := &query.BlockPage{}
+// readBlockPage reads from block request.First towards block request.Last, in either direction. It stops before the
+// first block that the source lacks, and fails if that is request.First.
+func (s *scanner) readBlockPage(ctx context.Context, request *query.Request) (*query.BlockPage, error) {
+	start, end := request.First, request.Last
+	page, hasDeadlinePassed := &query.BlockPage{}, newPageDeadline(request)
 	for sequence := start; len(page.Blocks) < query.MaxPageBlocks && s.bytesRead < query.MaxPageBytes; {
 		block, err := s.readBlock(ctx, sequence)
 		if err != nil && sequence == start {
@@ -56,6 +69,8 @@ func (s *scanner) readBlockPage(ctx context.Context, start, end protocol.Sequenc
 		}
 		page.Blocks = append(page.Blocks, block)
 		switch {
+		case hasDeadlinePassed():
+			return page, nil
 		case sequence < end:
 			sequence++
 		case sequence > end:
@@ -86,6 +101,7 @@ func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Commit
 	}
 	history := &query.KeyHistory{Next: request.Last}
 	pageBytes, scanBytes := 0, 0
+	hasDeadlinePassed := newPageDeadline(request)
 	for blockCount := 0; history.Next >= max(request.First, 1) && blockCount < query.MaxKeyPageBlocks &&
 		pageBytes < maxPageBytes && scanBytes < query.MaxScanBytes; blockCount++ {
 		sequence := history.Next
@@ -100,6 +116,10 @@ func (s *scanner) readKeyHistory(ctx context.Context, committee *protocol.Commit
 		pageBytes, scanBytes = pageBytes+size, scanBytes+int(block.BlockSize)
 		s.bytesRead += size + selectionCost + int(block.BlockSize)/skippedByteDivisor
 		history.Next = min(history.Next, sequence-1)
+		// The reader takes an empty page for a refusal.
+		if len(history.Entries) > 0 && hasDeadlinePassed() {
+			break
+		}
 	}
 	return history, nil
 }
