@@ -2,45 +2,149 @@ package acceptance
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
 	"sync"
 
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
 )
 
 const (
-	// cacheGenerationSize holds over 7 s of the busiest member's incoming payments under the instant load.
 	cacheGenerationSize = 32 << 20
-	cacheEntryOverhead  = 64
+	cacheEntryOverhead  = 192
+	// cacheRangeOverhead exceeds the memory of a range, and so bounds the time of an insertion.
+	cacheRangeOverhead = 4 << 10
 )
 
-// transferCache holds the latest transfers that streams have delivered for a decision, so that the decision reads no history.
-type transferCache struct {
+// reservationEntries holds the entries of some blocks by the position of their reservation.
+type reservationEntries struct {
+	// reserved holds the entries that have reserved a payment from or to the member.
+	reserved map[payment.Position]*query.Entry
+	// final holds the entries that have ended a reservation of which the member is the payee.
+	final map[payment.Position]*query.Entry
+}
+
+// copyReservationEntries selects from the entries of member. Its result shares no memory with them.
+func copyReservationEntries(entries []query.Entry, member protocol.MemberID) (copied reservationEntries, size int) {
+	copied = newReservationEntries()
+	for _, entry := range entries {
+		target, position := copied.reserved, getPosition(&entry)
+		if !payment.PeekIsReserved(entry.Result) {
+			result, _ := payment.DecodeResult(entry.Result) // The reader has selected the entry by its result.
+			if result.Decided.Reservation.Sequence == 0 || result.CreditorMember != int(member) {
+				continue
+			}
+			target = copied.final
+			position = result.Decided.Reservation
+		}
+		clone := entry
+		clone.Instruction = bytes.Clone(entry.Instruction)
+		clone.Result = bytes.Clone(entry.Result)
+		target[position] = &clone
+		size += cacheEntryOverhead + len(entry.Instruction) + len(entry.Result)
+	}
+	return copied, size
+}
+
+func newReservationEntries() reservationEntries {
+	return reservationEntries{reserved: map[payment.Position]*query.Entry{}, final: map[payment.Position]*query.Entry{}}
+}
+
+// blockRange is the blocks from first until before next.
+type blockRange struct{ first, next protocol.Sequence }
+
+// cacheGeneration holds all reservationEntries of the blocks in ranges.
+type cacheGeneration struct {
+	reservationEntries
+	// ranges are in ascending order, and neither overlap nor touch.
+	ranges []blockRange
+	size   int
+}
+
+// skipBlocks returns the first block from sequence on that the generation lacks.
+func (g *cacheGeneration) skipBlocks(sequence protocol.Sequence) protocol.Sequence {
+	index := sort.Search(len(g.ranges), func(index int) bool { return g.ranges[index].next > sequence })
+	if index < len(g.ranges) && g.ranges[index].first <= sequence {
+		return g.ranges[index].next
+	}
+	return sequence
+}
+
+func (g *cacheGeneration) addRange(added blockRange) {
+	start := sort.Search(len(g.ranges), func(index int) bool { return g.ranges[index].next >= added.first })
+	end := sort.Search(len(g.ranges), func(index int) bool { return g.ranges[index].first > added.next })
+	if start < end {
+		added.first = min(added.first, g.ranges[start].first)
+		added.next = max(added.next, g.ranges[end-1].next)
+	}
+	g.ranges = slices.Replace(g.ranges, start, end, added)
+}
+
+// reservationCache holds what streams and decisions have lately read of the member's history, so that the cost of that
+// history is paid for each page and not for each decision. Its entries are never modified. It is safe for concurrent use.
+type reservationCache struct {
 	mutex sync.Mutex
 	// previous is dropped when current has reached cacheGenerationSize.
-	current, previous map[payment.Position][]byte
-	currentSize       int
+	current, previous cacheGeneration
 }
 
-func (c *transferCache) addTransfer(position payment.Position, transfer []byte) {
+// addPage takes all entries of member in blocks.
+func (c *reservationCache) addPage(blocks blockRange, entries []query.Entry, member protocol.MemberID) {
+	if c.findMissingBlock(blocks.first) >= blocks.next {
+		return
+	}
+	added, size := copyReservationEntries(entries, member)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current == nil || c.currentSize >= cacheGenerationSize {
+	if c.current.ranges == nil || c.current.size+cacheRangeOverhead*len(c.current.ranges) >= cacheGenerationSize {
 		c.previous = c.current
-		c.current = map[payment.Position][]byte{}
-		c.currentSize = 0
+		c.current = cacheGeneration{reservationEntries: newReservationEntries()}
 	}
-	if c.current[position] == nil {
-		c.current[position] = bytes.Clone(transfer)
-		c.currentSize += cacheEntryOverhead + len(transfer)
+	maps.Copy(c.current.reserved, added.reserved)
+	maps.Copy(c.current.final, added.final)
+	c.current.size += size
+	c.current.addRange(blocks)
+}
+
+// skipBlocks is findMissingBlock for a caller that holds the mutex.
+func (c *reservationCache) skipBlocks(sequence protocol.Sequence) protocol.Sequence {
+	for {
+		next := c.current.skipBlocks(c.previous.skipBlocks(sequence))
+		if next == sequence {
+			return next
+		}
+		sequence = next
 	}
 }
 
-// getTransfer returns nil if the cache lacks position.
-func (c *transferCache) getTransfer(position payment.Position) []byte {
+// findMissingBlock returns the first block from sequence on that the cache lacks.
+func (c *reservationCache) findMissingBlock(sequence protocol.Sequence) protocol.Sequence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if transfer := c.current[position]; transfer != nil {
-		return transfer
-	}
-	return c.previous[position]
+	return c.skipBlocks(sequence)
+}
+
+// getReserved returns the entry that has reserved a payment at position, or nil. With hasBlock, nil means that there is none.
+func (c *reservationCache) getReserved(position payment.Position) (_ *query.Entry, hasBlock bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	sequence := protocol.Sequence(position.Sequence)
+	return cmp.Or(c.current.reserved[position], c.previous.reserved[position]), c.skipBlocks(sequence) > sequence
+}
+
+// searchFinal returns the entry that has ended reservation. If that is nil, it is in no block from first until before missing.
+func (c *reservationCache) searchFinal(reservation payment.Position, first protocol.Sequence) (_ *query.Entry, missing protocol.Sequence) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return cmp.Or(c.current.final[reservation], c.previous.final[reservation]), c.skipBlocks(first)
+}
+
+// getFinal returns the entry that has ended reservation, or nil if the cache lacks it.
+func (c *reservationCache) getFinal(reservation payment.Position) *query.Entry {
+	final, _ := c.searchFinal(reservation, 0)
+	return final
 }

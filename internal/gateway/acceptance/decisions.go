@@ -3,6 +3,7 @@ package acceptance
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -13,6 +14,7 @@ import (
 // DecisionOutcome is the final outcome of the payment that a decision names.
 type DecisionOutcome struct {
 	// Entry has passed api.ResolveDecision. It is nil if no payment was reserved for the member at that position.
+	// It must not be modified.
 	Entry *query.Entry
 	// IsRepeated means that the reservation had ended before the decision.
 	IsRepeated bool
@@ -21,42 +23,45 @@ type DecisionOutcome struct {
 // Decide orders those of the member's decisions for which FindTransfers has set a Transfer, and returns the outcome of
 // each decision. After an error, any of them may have taken effect.
 func (s *Service) Decide(ctx context.Context, decisions []payment.Decision) ([]DecisionOutcome, error) {
-	known, indexes := selectKnown(decisions)
-	entries, err := s.submitDecisions(ctx, known)
+	open, openIndexes := s.selectOpen(decisions)
+	entries, err := s.submitDecisions(ctx, open)
 	if err != nil {
 		return nil, err
 	}
 	outcomes := make([]DecisionOutcome, len(decisions))
-	ended := map[payment.Position]*query.Entry{}
-	var lastSequence protocol.Sequence
 	for offset := range entries {
 		if entry := &entries[offset]; api.ResolveDecision(entry) {
-			outcomes[indexes[offset]].Entry = entry
-		} else {
-			ended[known[offset].Reservation] = nil
-			lastSequence = max(lastSequence, entry.Sequence)
+			outcomes[openIndexes[offset]].Entry = entry
 		}
 	}
-	if err := s.findFinalEntries(ctx, ended, lastSequence); err != nil {
-		return nil, err
-	}
-	for _, index := range indexes {
-		if outcomes[index].Entry == nil {
-			outcomes[index] = DecisionOutcome{Entry: ended[decisions[index].Reservation], IsRepeated: true}
+	var lateIndexes []int
+	for index, decision := range decisions {
+		if decision.Transfer != nil && outcomes[index].Entry == nil {
+			lateIndexes = append(lateIndexes, index)
 		}
+	}
+	// In this order, the cache holds the pages that the next search needs, however many there are in all.
+	slices.SortFunc(lateIndexes, func(a, b int) int { return decisions[a].Reservation.Compare(decisions[b].Reservation) })
+	reader := s.config.Statements.NewUnstoredPaymentReader()
+	for _, index := range lateIndexes {
+		final, err := s.findFinal(ctx, reader, decisions[index].Reservation, s.getHead())
+		if err != nil {
+			return nil, err
+		}
+		outcomes[index] = DecisionOutcome{Entry: final, IsRepeated: true}
 	}
 	return outcomes, nil
 }
 
-// selectKnown returns the decisions that have a Transfer, and their indexes.
-func selectKnown(decisions []payment.Decision) (known []payment.Decision, indexes []int) {
+// selectOpen returns the decisions that have a Transfer and whose reservations are not known to have ended, and their indexes.
+func (s *Service) selectOpen(decisions []payment.Decision) (open []payment.Decision, indexes []int) {
 	for index, decision := range decisions {
-		if decision.Transfer != nil {
-			known = append(known, decision)
+		if decision.Transfer != nil && s.cache.getFinal(decision.Reservation) == nil {
+			open = append(open, decision)
 			indexes = append(indexes, index)
 		}
 	}
-	return known, indexes
+	return open, indexes
 }
 
 // ReadPosition orders payment.AppendReadPosition, and returns its result and position.
@@ -69,7 +74,7 @@ var ErrVersion = fmt.Errorf("this call needs protocol version %d, which the clus
 
 // OrderInstruction executes a valid instruction of payment.AcceptanceVersion that needs no paying session.
 func (s *Service) OrderInstruction(ctx context.Context, instruction []byte) (payment.Result, api.Position, error) {
-	reply, err := s.config.Client.Submit(ctx, instruction)
+	reply, err := s.submitInstructions(ctx, instruction)
 	if err != nil {
 		return payment.Result{}, api.Position{}, err
 	}

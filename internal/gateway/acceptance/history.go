@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -29,103 +29,132 @@ func (s *Service) isIncomingReservation(entry *query.Entry) bool {
 
 // FindTransfers sets the Transfer of each decision that names a reserved payment which the member may end with that verdict.
 func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decision) error {
-	return s.findTransfers(ctx, decisions, s.config.Statements.NewPaymentReader(false))
-}
-
-// entryReader reads the entries of blocks, or those that concern the member.
-type entryReader interface {
-	ReadEntries(ctx context.Context, first, last protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error)
-}
-
-func (s *Service) findTransfers(ctx context.Context, decisions []payment.Decision, reader entryReader) error {
-	missing := map[protocol.Sequence][]*payment.Decision{}
+	var missing []*payment.Decision
 	for index := range decisions {
 		decision := &decisions[index]
-		if decision.Transfer == nil {
-			decision.Transfer = s.transfers.getTransfer(decision.Reservation)
-		}
-		if sequence := protocol.Sequence(decision.Reservation.Sequence); decision.Transfer == nil && sequence > 0 {
-			missing[sequence] = append(missing[sequence], decision)
+		if final := s.cache.getFinal(decision.Reservation); final != nil {
+			decision.Transfer = final.Instruction
+		} else if entry, hasBlock := s.cache.getReserved(decision.Reservation); hasBlock {
+			s.setTransfer(decision, entry)
+		} else if decision.Reservation.Sequence > 0 {
+			missing = append(missing, decision)
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
+	slices.SortFunc(missing, func(a, b *payment.Decision) int { return a.Reservation.Compare(b.Reservation) })
 	// A read of history would wait for a block that does not exist.
-	_, head, err := s.ReadPosition(ctx)
-	if err != nil {
-		return err
+	if missing[len(missing)-1].Reservation.Sequence > uint64(s.getHead()) {
+		if _, _, err := s.ReadPosition(ctx); err != nil {
+			return err
+		}
 	}
-	if s.historySlots.Acquire(ctx, 1) != nil {
-		return errHistoryBusy
-	}
-	defer s.historySlots.Release(1)
-	for _, sequence := range slices.Sorted(maps.Keys(missing)) {
-		if sequence > head.Sequence {
+	head := s.getHead()
+	reader := s.config.Statements.NewUnstoredPaymentReader()
+	for _, decision := range missing {
+		if decision.Reservation.Sequence > uint64(head) {
 			break
 		}
-		entries, _, err := reader.ReadEntries(ctx, sequence, sequence)
+		entry, err := s.findReserved(ctx, reader, decision.Reservation)
 		if err != nil {
 			return err
 		}
-		for _, decision := range missing[sequence] {
-			decision.Transfer = s.selectTransfer(entries, decision)
+		s.setTransfer(decision, entry)
+	}
+	return nil
+}
+
+// findReleasedTransfers is FindTransfers for releases, which are in ascending order. It also finds the reservations that the
+// member has inherited with a former member's accounts, which are not among its own entries.
+func (s *Service) findReleasedTransfers(ctx context.Context, releases []payment.Decision) (err error) {
+	err = s.FindTransfers(ctx, releases)
+	if err != nil || s.config.Reader.IsParticipant() {
+		return err
+	}
+	head := s.getHead()
+	var entries []query.Entry
+	var next protocol.Sequence
+	for index := range releases {
+		release := &releases[index]
+		sequence := protocol.Sequence(release.Reservation.Sequence)
+		if release.Transfer != nil || sequence == 0 || sequence > head {
+			continue
+		}
+		if sequence >= next {
+			entries, next, err = s.config.Reader.ReadEntries(ctx, sequence, head)
+		}
+		if err != nil {
+			return err
+		}
+		offset, exists := slices.BinarySearchFunc(entries, release.Reservation, func(entry query.Entry, position payment.Position) int {
+			return getPosition(&entry).Compare(position)
+		})
+		if exists && payment.PeekIsReserved(entries[offset].Result) {
+			release.Transfer = bytes.Clone(entries[offset].Instruction)
 		}
 	}
 	return nil
 }
 
-// selectTransfer is FindTransfers for one decision and the member's entries of its block.
-func (s *Service) selectTransfer(entries []query.Entry, decision *payment.Decision) []byte {
-	index, exists := slices.BinarySearchFunc(entries, decision.Reservation, func(entry query.Entry, position payment.Position) int {
-		return getPosition(&entry).Compare(position)
-	})
-	if !exists {
-		return nil
+// setTransfer is FindTransfers for one decision and the entry of its reservation, which may be nil.
+func (s *Service) setTransfer(decision *payment.Decision, entry *query.Entry) {
+	if entry != nil && (decision.Verdict == payment.VerdictRelease || s.isIncomingReservation(entry)) {
+		decision.Transfer = entry.Instruction
 	}
-	entry := &entries[index]
-	isRelease := decision.Verdict == payment.VerdictRelease && payment.PeekIsReserved(entry.Result)
-	if !isRelease && !s.isIncomingReservation(entry) {
-		return nil
-	}
-	return bytes.Clone(entry.Instruction)
 }
 
-// findFinalEntries sets the final outcome of each reservation in entries, all of which have ended by block last.
-func (s *Service) findFinalEntries(ctx context.Context, entries map[payment.Position]*query.Entry, last protocol.Sequence) error {
-	if len(entries) == 0 {
-		return nil
-	}
-	first := slices.MinFunc(slices.Collect(maps.Keys(entries)), payment.Position.Compare)
-	missingCount := len(entries)
-	return s.visitFinalEntries(ctx, protocol.Sequence(first.Sequence), last, func(reservation payment.Position, entry *query.Entry) (isLast bool) {
-		if _, isMissing := entries[reservation]; isMissing {
-			entries[reservation] = new(*entry)
-			missingCount--
+// FindReserved returns the entry of a reservation whose Transfer FindTransfers has set. The caller must not modify it.
+func (s *Service) FindReserved(ctx context.Context, reservation payment.Position) (*query.Entry, error) {
+	return s.findReserved(ctx, s.config.Statements.NewUnstoredPaymentReader(), reservation)
+}
+
+// findReserved returns the entry that has reserved a payment of the member at position, whose block must exist, or nil.
+func (s *Service) findReserved(ctx context.Context, reader *statement.PaymentReader, position payment.Position) (*query.Entry, error) {
+	for {
+		if entry, hasBlock := s.cache.getReserved(position); hasBlock {
+			return entry, nil
 		}
-		return missingCount == 0
-	})
+		if err := s.loadPage(ctx, reader, protocol.Sequence(position.Sequence)); err != nil {
+			return nil, err
+		}
+	}
 }
 
-// visitFinalEntries calls visit with the member's entries of the blocks first through last that end a reservation.
-func (s *Service) visitFinalEntries(ctx context.Context, first, last protocol.Sequence, visit func(payment.Position, *query.Entry) (isLast bool)) error {
+// findFinal returns the entry that has ended an incoming reservation by block last, which must exist, or nil.
+func (s *Service) findFinal(ctx context.Context, reader *statement.PaymentReader, reservation payment.Position, last protocol.Sequence) (*query.Entry, error) {
+	for first := protocol.Sequence(reservation.Sequence); ; {
+		final, missing := s.cache.searchFinal(reservation, first)
+		if final != nil || missing > last {
+			return final, nil
+		}
+		if err := s.loadPage(ctx, reader, missing); err != nil {
+			return nil, err
+		}
+		first = missing
+	}
+}
+
+// loadPage adds block first, which must exist, to the cache. It reads as far ahead as one page goes, so that the calls which
+// wait for a slot meanwhile usually need no read.
+func (s *Service) loadPage(ctx context.Context, reader *statement.PaymentReader, first protocol.Sequence) error {
 	if s.historySlots.Acquire(ctx, 1) != nil {
 		return errHistoryBusy
 	}
 	defer s.historySlots.Release(1)
-	reader := s.config.Statements.NewPaymentReader(false)
-	for first <= last {
-		entries, next, err := reader.ReadEntries(ctx, first, last)
-		if err != nil {
-			return err
-		}
-		for index := range entries {
-			result, _ := payment.DecodeResult(entries[index].Result) // The reader has selected the entry by its result.
-			if reservation := result.Decided.Reservation; reservation.Sequence != 0 && visit(reservation, &entries[index]) {
-				return nil
-			}
-		}
-		first = next
+	if s.cache.findMissingBlock(first) > first {
+		return nil
 	}
-	return nil
+	_, _, err := s.readPage(ctx, reader, first, max(first, s.getHead()))
+	return err
+}
+
+// readPage is reader.ReadEntries, and adds the page to the cache.
+func (s *Service) readPage(ctx context.Context, reader *statement.PaymentReader, first, last protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error) {
+	entries, next, err = reader.ReadEntries(ctx, first, last)
+	if err != nil {
+		return nil, 0, err
+	}
+	s.cache.addPage(blockRange{first, next}, entries, s.config.Member)
+	return entries, next, nil
 }

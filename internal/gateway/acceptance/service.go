@@ -24,7 +24,7 @@ import (
 
 const (
 	queryTimeout = time.Second
-	// maxHistoryReads bounds the calls that search the member's history at once.
+	// maxHistoryReads bounds the pages of history that decisions and releases read at once.
 	maxHistoryReads = 4
 )
 
@@ -40,17 +40,34 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	config       Config
-	transfers    transferCache
+	cache        reservationCache
 	historySlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// collector belongs to the latest term that has needed one, or is nil.
 	collector *collector
+	// head is the highest block that has executed an instruction of the service.
+	head protocol.Sequence
 }
 
 // New returns a service. The caller runs Run.
 func New(config Config) *Service {
 	return &Service{config: config, historySlots: semaphore.NewWeighted(maxHistoryReads)}
+}
+
+func (s *Service) getHead() protocol.Sequence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.head
+}
+
+// submitInstructions is client.Client.Submit, and raises head.
+func (s *Service) submitInstructions(ctx context.Context, instructions ...[]byte) (client.Result, error) {
+	reply, err := s.config.Client.Submit(ctx, instructions...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.head = max(s.head, protocol.Sequence(reply.Sequence))
+	return reply, err
 }
 
 func (s *Service) queryPage(ctx context.Context, request payment.ReservationQuery) (*payment.ReservationPage, error) {
@@ -75,7 +92,7 @@ func (s *Service) submitDecisions(ctx context.Context, decisions []payment.Decis
 	for start := 0; start < len(instructions); {
 		offset, count := start, countFittingInstructions(instructions[start:], s.config.Client.GetMaxRequestSize())
 		requests.Go(func() error {
-			reply, err := s.config.Client.Submit(ctx, instructions[offset:offset+count]...)
+			reply, err := s.submitInstructions(ctx, instructions[offset:offset+count]...)
 			for index, result := range reply.Results {
 				entries[offset+index] = query.Entry{
 					Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index + index), Time: protocol.Timestamp(reply.Time.UnixNano()),

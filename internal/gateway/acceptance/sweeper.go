@@ -111,16 +111,10 @@ func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.P
 	for index, position := range positions {
 		releases[index] = payment.Decision{Reservation: position, Verdict: payment.VerdictRelease}
 	}
-	if err := s.FindTransfers(ctx, releases); err != nil {
+	if err := s.findReleasedTransfers(ctx, releases); err != nil {
 		return err
 	}
-	// A reservation that the member has inherited with a former member's accounts is not among its own entries.
-	if !s.config.Reader.IsParticipant() {
-		if err := s.findTransfers(ctx, releases, s.config.Reader); err != nil {
-			return err
-		}
-	}
-	known, _ := selectKnown(releases)
-	_, err := s.submitDecisions(ctx, known)
+	open, _ := s.selectOpen(releases)
+	_, err := s.submitDecisions(ctx, open)
 	return err
 }

@@ -293,14 +293,13 @@ func (s *Server) resolveDecisions(ctx context.Context, stated []iso20022.Decisio
 	if err := s.Acceptance.FindTransfers(ctx, decisions); err != nil {
 		return nil, convertChangeError(err)
 	}
-	history := s.newSavedPaymentReader()
 	for index := range decisions {
 		if decisions[index].Transfer == nil {
 			continue
 		}
 		reserved, err := iso20022.DecodeSavedPayment(decisions[index].Transfer, s.Keyring)
 		if err == nil && stated[index].NeedsEntry(reserved) {
-			reserved, err = history.readPayment(ctx, decisions[index].Reservation)
+			reserved, err = s.describeReserved(ctx, decisions[index].Reservation)
 		}
 		if reserved == nil {
 			return nil, cmp.Or(err, errors.New("the member's history lacks the reserved payment"))
@@ -311,6 +310,20 @@ func (s *Server) resolveDecisions(ctx context.Context, stated []iso20022.Decisio
 		}
 	}
 	return decisions, nil
+}
+
+// describeReserved returns nil if the member has no reserved payment at reservation.
+func (s *Server) describeReserved(ctx context.Context, reservation payment.Position) (*iso20022.SavedPayment, error) {
+	entry, err := s.Acceptance.FindReserved(ctx, reservation)
+	if entry == nil {
+		return nil, err
+	}
+	return s.describeEntry(entry)
+}
+
+// isDecisionMessage reports whether x holds a pacs.002.
+func isDecisionMessage(x *exchange) bool {
+	return x.request.URL.Path == api.ISO20022Path && iso20022.FindMessageKind(x.body) == iso20022.KindDecisions
 }
 
 // setIdentifiers reports the identifiers with which transfer was saved.

@@ -143,7 +143,8 @@ func (s *Server) routeToPayer(ctx context.Context, current *route, x *exchange) 
 				return err
 			}
 		}
-		if x.route.Peer != nil {
+		// A decision needs no paying session, and the gateway that has streamed its payment has cached that.
+		if x.route.Peer != nil && !isDecisionMessage(x) {
 			mustRepeat, err = x.forwardRequest(ctx)
 		} else {
 			mustRepeat, err = x.runEndpoint(ctx, current.serveAtPayer)

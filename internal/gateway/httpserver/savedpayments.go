@@ -40,7 +40,7 @@ type savedPaymentReader struct {
 }
 
 func (s *Server) newSavedPaymentReader() *savedPaymentReader {
-	return &savedPaymentReader{server: s, history: s.Statements.NewPaymentReader(false)}
+	return &savedPaymentReader{server: s, history: s.Statements.NewUnstoredPaymentReader()}
 }
 
 // readPayment returns the payment at position, whose block must exist, or nil if the member has neither sent nor received it.

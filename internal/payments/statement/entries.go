@@ -21,6 +21,8 @@ type PaymentReader struct {
 	partitions []partitionReader
 	// confirmedChain is the result chain that the replicas confirmed last.
 	confirmedChain protocol.Hash
+	// isUnstored means that ReadEntries adds nothing to the index.
+	isUnstored bool
 }
 
 // partitionReader is the position of a PaymentReader in one partition.
@@ -43,6 +45,14 @@ func (s *Source) NewPaymentReader(isIncoming bool) *PaymentReader {
 	return r
 }
 
+// NewUnstoredPaymentReader is NewPaymentReader(false) for a caller that skips blocks. Its ReadEntries adds nothing to the
+// index, where each skip would begin a segment.
+func (s *Source) NewUnstoredPaymentReader() *PaymentReader {
+	r := s.NewPaymentReader(false)
+	r.isUnstored = true
+	return r
+}
+
 // page holds the selected entries of consecutive blocks, which end before next.
 type page struct {
 	entries []query.Entry
@@ -59,8 +69,8 @@ func (r *PaymentReader) ReadEntries(ctx context.Context, first, last protocol.Se
 	if err != nil {
 		return nil, 0, err
 	}
-	if r.Reader.IsParticipant() {
-		// Its scans fill the index in order. Each read ahead of them would begin a segment.
+	// A participant's scans fill the index in order. Each read ahead of them would begin a segment.
+	if r.isUnstored || r.Reader.IsParticipant() {
 		selected, err = r.selectEntries(extracts)
 	} else {
 		selected, err = r.storeAndSelect(ctx, extracts)

@@ -1,0 +1,35 @@
+package acceptance
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestCacheLacksExactlyTheBlocksThatWereNotAdded(t *testing.T) {
+	const blockCount = 200
+	random := rand.New(rand.NewPCG(1, 2))
+	var cache reservationCache
+	var isAdded [blockCount + 10]bool
+	for pageIndex := range 100 {
+		first := protocol.Sequence(1 + random.IntN(blockCount))
+		next := first + protocol.Sequence(1+random.IntN(5))
+		if pageIndex == 50 {
+			cache.current.size = cacheGenerationSize
+		}
+		cache.addPage(blockRange{first, next}, nil, 0)
+		for sequence := first; sequence < next; sequence++ {
+			isAdded[sequence] = true
+		}
+		for sequence := range protocol.Sequence(blockCount) {
+			expected := sequence
+			for isAdded[expected] {
+				expected++
+			}
+			require.Equal(t, cache.findMissingBlock(sequence), expected)
+		}
+	}
+	require.Equal(t, cache.previous.ranges != nil, true)
+}
