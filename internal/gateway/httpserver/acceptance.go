@@ -65,14 +65,13 @@ func (s *Server) setAcceptance(ctx context.Context, writer http.ResponseWriter, 
 	if err != nil {
 		return newInvalidError(err)
 	}
-	if err := s.auditChange(ctx, audit.ActionSetAcceptance, body.Mode); err != nil {
-		return err
-	}
-	if _, _, err := s.Acceptance.OrderSetting(ctx, payment.AppendSetAcceptance(nil, mode)); err != nil {
-		return convertChangeError(err)
-	}
-	writeBody(writer, http.StatusOK, &body)
-	return nil
+	return s.changeSetting(ctx, writer, request, &settingChange{
+		instruction: payment.AppendSetAcceptance(nil, mode), action: audit.ActionSetAcceptance, value: body.Mode,
+		writeOutcome: func(payment.Result, api.Position) error {
+			writeBody(writer, http.StatusOK, &body)
+			return nil
+		},
+	})
 }
 
 func (s *Server) submitDecisions(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {

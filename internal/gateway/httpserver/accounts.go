@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
 
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/dispatch"
@@ -103,24 +102,27 @@ func (s *Server) setAccountStatus(ctx context.Context, x *exchange) error {
 	}
 	accountID := getPathValue(x.request, "account")
 	status, statusError := payment.ParseAccountStatus(body.Status)
-	sequence, hasSequence, sequenceError := parseStatusSequence(x.request)
-	if err := cmp.Or(statusError, sequenceError); err != nil {
-		return newInvalidError(err)
+	if statusError != nil {
+		return newInvalidError(statusError)
+	}
+	stated, err := parseChangeSequence(x.request)
+	if err != nil {
+		return err
 	}
 	read, err := s.readBalance(ctx, x, accountID)
 	if err != nil {
 		return err
 	}
 	account, err := s.decodeAccount(x, accountID, read)
-	switch current := uint64(read.Sequence); {
-	case err != nil:
+	if err != nil {
 		return err
-	case !hasSequence:
-		sequence = current
-	case sequence > current:
-		return newInvalidError(fmt.Errorf("header %s is %d, expected at most %d", api.StatusSequenceHeader, sequence, current))
-	case sequence == 0:
-		account.StatusSequence = current
+	}
+	sequence, err := stated.resolveSequence(uint64(read.Sequence))
+	if err != nil {
+		return err
+	}
+	if stated.isRequested() {
+		account.StatusSequence = sequence
 		writeBody(x.writer, http.StatusAccepted, account)
 		return nil
 	}
@@ -138,14 +140,6 @@ func (s *Server) setAccountStatus(ctx context.Context, x *exchange) error {
 	}
 	writeBody(x.writer, http.StatusOK, account)
 	return nil
-}
-
-func parseStatusSequence(request *http.Request) (sequence uint64, isPresent bool, err error) {
-	text := request.Header.Get(api.StatusSequenceHeader)
-	if sequence, err = strconv.ParseUint(cmp.Or(text, "0"), 10, 64); err != nil {
-		return 0, false, fmt.Errorf("header %s is %.40q, expected a block number", api.StatusSequenceHeader, text)
-	}
-	return sequence, text != "", nil
 }
 
 // decodeAccount returns the answer for the result of an instruction that read or changed an account.

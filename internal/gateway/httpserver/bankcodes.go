@@ -39,22 +39,26 @@ func (s *Server) setSettlementAccount(ctx context.Context, writer http.ResponseW
 	if err := s.refuseCustomer(ctx, body.SettlementAccount, errUnknownSettlementAccount); err != nil {
 		return err
 	}
-	if err := s.auditChange(ctx, audit.ActionSetSettlementAccount, body.SettlementAccount, code); err != nil {
-		return err
-	}
-	result, position, err := s.Acceptance.OrderSetting(ctx, instruction)
-	if err != nil {
-		return convertChangeError(err)
-	}
+	return s.changeSetting(ctx, writer, request, &settingChange{
+		instruction: instruction, action: audit.ActionSetSettlementAccount, value: body.SettlementAccount, subjects: []string{code},
+		writeOutcome: func(result payment.Result, position api.Position) error {
+			mapping := &api.BankCode{Code: code, SettlementAccount: payment.NormalizeAccountID(body.SettlementAccount), Position: position}
+			return s.writeMapping(ctx, writer, result, mapping)
+		},
+	})
+}
+
+// writeMapping responds to the result of the instruction that has asked for mapping.
+func (s *Server) writeMapping(ctx context.Context, writer http.ResponseWriter, result payment.Result, mapping *api.BankCode) error {
 	if message, isConflict := mappingFailures[result.Reason]; isConflict {
 		return newError(http.StatusConflict, result.Reason.String(), message)
 	}
 	if result.Reason != payment.ReasonNone {
 		return errUnknownSettlementAccount
 	}
-	s.Sealer.InvalidateOwners(position.Sequence)
+	s.Sealer.InvalidateOwners(mapping.Sequence)
 	// If a vote has moved the code, a gateway that has not polled yet encrypts for the previous owner.
 	_ = wait.Sleep(ctx, envelope.PropagationTime) // The mapping is in force also if the request's timeout is shorter.
-	writeBody(writer, http.StatusOK, &api.BankCode{Code: code, SettlementAccount: payment.NormalizeAccountID(body.SettlementAccount), Position: position})
+	writeBody(writer, http.StatusOK, mapping)
 	return nil
 }

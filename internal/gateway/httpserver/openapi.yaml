@@ -420,12 +420,7 @@ paths:
           schema: {$ref: "#/components/schemas/AccountID"}
         - $ref: "#/components/parameters/timeout"
         - $ref: "#/components/parameters/fence"
-        - name: Viewsync-Status-Sequence
-          in: header
-          description: |
-            Send 0 to get status_sequence, and then that value with every attempt of this change.
-            No copy of the change can then undo a later one.
-          schema: {type: integer, format: int64, minimum: 0}
+        - $ref: "#/components/parameters/statusSequence"
       requestBody:
         required: true
         content:
@@ -505,6 +500,7 @@ paths:
           description: The country code and the bank identifier of the IBANs.
           schema: {type: string, example: DE37040044}
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/statusSequence"
       requestBody:
         required: true
         content:
@@ -518,6 +514,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/BankCode"}
+        "202": {$ref: "#/components/responses/IssuedSequence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/acceptance:
@@ -527,6 +524,7 @@ paths:
       summary: Set what happens to incoming payments that require acceptance
       parameters:
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/statusSequence"
       requestBody:
         required: true
         content:
@@ -540,6 +538,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Acceptance"}
+        "202": {$ref: "#/components/responses/IssuedSequence"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
         default: {$ref: "#/components/responses/Error"}
   /v1/decisions:
@@ -808,6 +807,14 @@ components:
       in: query
       description: How long the gateway waits for the cluster.
       schema: {type: integer, minimum: 1, maximum: 60000, default: 10000}
+    statusSequence:
+      name: Viewsync-Status-Sequence
+      in: header
+      description: |
+        Send 0 to get status_sequence, and then that value with every attempt of this change. No copy of the change can
+        then undo a later one. It gets 409 with status_superseded instead. The acceptance mode and all mappings of a
+        member share one order, and the status of each account has its own.
+      schema: {type: integer, format: int64, minimum: 0}
     fence:
       name: Viewsync-Fence
       in: header
@@ -895,6 +902,17 @@ components:
       description: The value of the request header Viewsync-Business-Day for all later attempts of this batch.
       schema: {type: string, format: date}
   responses:
+    IssuedSequence:
+      description: Viewsync-Status-Sequence was 0, and nothing has changed.
+      headers:
+        Viewsync-Gateway-Status: {$ref: "#/components/headers/GatewayStatus"}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status_sequence]
+            properties:
+              status_sequence: {type: integer, format: int64, description: The value for Viewsync-Status-Sequence.}
     Pending:
       description: The gateway has accepted the payment and is waiting for the cluster, or for the payee's decision.
       headers:

@@ -55,7 +55,7 @@ type Acceptance struct {
 
 // NewAcceptanceChange returns the request that sets the member's mode.
 func NewAcceptanceChange(mode string, result *Acceptance) *Request {
-	request := &Request{Method: http.MethodPut, Path: AcceptancePath, Body: Acceptance{Mode: mode}, Result: result}
+	request := &Request{Method: http.MethodPut, Path: AcceptancePath, Body: Acceptance{Mode: mode}, Result: result, isSetting: true}
 	request.MatchResult = func() error {
 		if result.Mode != mode {
 			return fmt.Errorf("the mode is %.40q, expected %q", result.Mode, mode)

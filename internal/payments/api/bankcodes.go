@@ -25,7 +25,7 @@ func GetBankCodePath(code string) string { return "/v1/bank-codes/" + url.PathEs
 
 // NewSettlementAccountChange returns the request that sets the settlement account of a bank code.
 func NewSettlementAccountChange(code, accountID string, result *BankCode) *Request {
-	request := &Request{Method: http.MethodPut, Path: GetBankCodePath(code), Body: BankCodeRequest{SettlementAccount: accountID}, Result: result}
+	request := &Request{Method: http.MethodPut, Path: GetBankCodePath(code), Body: BankCodeRequest{SettlementAccount: accountID}, Result: result, isSetting: true}
 	request.MatchResult = func() error {
 		if expected := payment.NormalizeAccountID(accountID); result.Code != code || result.SettlementAccount != expected {
 			return fmt.Errorf("it maps %.40q to %.40q, expected %q to %q", result.Code, result.SettlementAccount, code, expected)

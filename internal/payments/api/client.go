@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -225,14 +224,13 @@ func (c *Client) fetchResponse(ctx context.Context, request *Request) (response,
 	if err != nil {
 		return response{}, err
 	}
-	header := http.Header{}
 	if change, isStatusChange := request.Body.(*StatusChange); isStatusChange {
-		if err := c.fetchStatusSequence(ctx, request, change, body); err != nil {
-			return response{}, err
-		}
-		header.Set(StatusSequenceHeader, strconv.FormatUint(change.sequence, 10))
+		return c.sendSequenced(ctx, request, &change.sequence, body)
 	}
-	return c.sendFenced(ctx, request, header, body)
+	if request.isSetting {
+		return c.sendSetting(ctx, request, body)
+	}
+	return c.sendFenced(ctx, request, http.Header{}, body)
 }
 
 // exchangeMessages sends one HTTP request. With an *Error, it also returns the response.

@@ -15,6 +15,6 @@ const (
 	InitialFencingToken = "0.0"
 )
 
-// StatusSequenceHeader identifies all attempts of one status change, and orders it among the others of its account.
-// A call with the value 0 changes nothing, and gets the value for the attempts as Account.StatusSequence.
+// StatusSequenceHeader identifies all attempts of one change, and orders it among the status changes of its account, or among the
+// settings of its member. A call with the value 0 changes nothing, and gets the value for the attempts as an IssuedSequence.
 const StatusSequenceHeader = "Viewsync-Status-Sequence"

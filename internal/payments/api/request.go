@@ -33,6 +33,9 @@ type Request struct {
 	resetResult func()
 	// expectedStatus is the status of a success, or 0 if there are several.
 	expectedStatus int
+	// isSetting marks a change of the acceptance mode or of a settlement account. settingSequence is 0 until a gateway has issued one.
+	isSetting       bool
+	settingSequence uint64
 }
 
 // SetParameter sets a query parameter for the following attempts.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 
@@ -26,24 +25,4 @@ func NewStatusChange(accountID string, status payment.AccountStatus, account *Ac
 		return matchAccount(account, accountID)
 	}
 	return request
-}
-
-// fetchStatusSequence sets the sequence of change, unless an earlier attempt has. It changes no account.
-func (c *Client) fetchStatusSequence(ctx context.Context, request *Request, change *StatusChange, body []byte) error {
-	if change.sequence != 0 {
-		return nil
-	}
-	received, err := c.sendFenced(ctx, request, http.Header{StatusSequenceHeader: {"0"}}, body)
-	if err != nil {
-		return err
-	}
-	var account Account
-	if err := received.decodeResult(&Request{Result: &account}); err != nil {
-		return err
-	}
-	if account.StatusSequence == 0 {
-		return received.newInvalidError("it has no status_sequence")
-	}
-	change.sequence = account.StatusSequence
-	return nil
 }
