@@ -240,6 +240,7 @@ func (s *stream) run(ctx context.Context) error {
 		last = math.MaxUint64
 	}
 	var entries []query.Entry
+	isIdle := false
 	for idleSince := time.Now(); next.Sequence <= last; {
 		// A caller that resumes at next_sequence would receive the payments before from_index again.
 		if next.Index == 0 {
@@ -263,8 +264,15 @@ func (s *stream) run(ctx context.Context) error {
 			}
 		}
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
+		// A gateway that is cut off times out like one whose cluster is idle.
+		if isIdle {
+			if err := s.checkReplicas(pageContext); err != nil {
+				cancel()
+				return err
+			}
+		}
 		page, following, err := s.readEntries(pageContext, next.Sequence, last)
-		isIdle := isAtHead && pageContext.Err() != nil && ctx.Err() == nil
+		isIdle = isAtHead && pageContext.Err() != nil && ctx.Err() == nil
 		cancel()
 		if err := s.checkCaller(ctx); err != nil {
 			return err
@@ -285,6 +293,16 @@ func (s *stream) refreshHead(ctx context.Context) {
 	if head, err := s.readHead(ctx); err == nil {
 		s.existingSequence = head
 	}
+}
+
+// checkReplicas returns an error unless f+1 replicas that have caught up answer a query. They answer none of a retired key.
+func (s *stream) checkReplicas(ctx context.Context) error {
+	_, err := s.Reader.CollectApplicationAnswers(ctx, payment.AppendReadPosition(nil))
+	// Before payment.AcceptanceVersion, the answer is a refusal.
+	if _, isRefusal := errors.AsType[*query.ApplicationError](err); err == nil || isRefusal {
+		return nil
+	}
+	return fmt.Errorf("this gateway cannot tell whether there are new payments; use another: %w", err)
 }
 
 func (s *stream) newPositionEvent(eventType string, next api.Position) api.StreamEvent {

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestFollowedStreamEndsOnlyWithoutAWeakQuorum(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	gateway := cluster.startPayer()
+	response := gateway.sendRequest(http.MethodGet, "/v1/stream?incoming=true&follow=true", nil)
+	defer response.Body.Close()
+	timeout := time.AfterFunc(time.Minute, func() { _ = response.Body.Close() })
+	defer timeout.Stop()
+	decoder := jsontext.NewDecoder(response.Body)
+	cluster.stopReplica[2]()
+	cluster.stopReplica[3]()
+	// The stream is idle for two whole intervals, so it has checked the replicas.
+	for startTime := time.Now(); time.Since(startTime) < 7*time.Second; {
+		line, err := decoder.ReadValue()
+		require.NoError(t, err)
+		require.Equal(t, strings.Contains(string(line), `"type":"progress"`), true)
+	}
+	cluster.stopReplica[1]()
+	event := readEvent(t, decoder)
+	require.Equal(t, event.Type, api.EventError)
+	require.Equal(t, strings.Contains(event.Message, "cannot tell whether"), true)
+}
