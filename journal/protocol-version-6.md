@@ -10,7 +10,8 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 | An envelope must be for the payee's latest key | [X3103](bugs/x3103-ledger-accepts-retired-key.md) |
 | A participant learns nothing about fundings, and a query lists digests of accounts | [X3104](bugs/x3104-fundings-and-colliding-iban.md) |
 | A deadline may be 70 s after block time | [W3014](bugs/w3014-deadlines-and-block-time.md) |
-| A new owner releases inherited reservations | [H3206](bugs/h3206-inherited-reservation.md) |
+| A new owner releases inherited reservations, and the ledger those whose record has expired | [H3206](bugs/h3206-inherited-reservation.md) |
+| A reassignment stops the new owner's paying session | W3003 |
 
 ## Gateways of v0.5.0 keep running
 

@@ -72,3 +72,16 @@ func TestV050ResumesAfterAnUpgradeWithAVersionLimit(t *testing.T) {
 	require.NoError(t, c.Stop(1))
 	c.runRelease(1, "verify")
 }
+
+// The motion stops the paying session of the released gateway.
+func TestV050GatewayPaysAfterItInheritsAccounts(t *testing.T) {
+	c := startClusterOfV050(t)
+	for range 4 {
+		c.upgradeNextReplica()
+	}
+	c.decideProposal("add-participants "+createParticipantKeys(t, "leaver").getDescriptorPath(), 1, 2, 3)
+	requireContains(t, c.runRelease(0, newPrivatePaymentCommand(t, "before", 0, 1)), "before,settled,")
+	c.decideProposal("remove 1024", 1, 2, 3)
+	c.decideProposal("motion reassign-accounts 1024 0", 1, 2, 3)
+	requireContains(t, c.runRelease(0, newPrivatePaymentCommand(t, "after", 0, 1)), "after,settled,", ",false\n")
+}

@@ -7,6 +7,12 @@ Moving the reservations was rejected, because the new owner would have to record
 The ledger's rule alone left the amount reserved on a real cluster, because the gateway looked for the transfer only among its member's entries. It now also reads the whole block.
 `TestNewOwnerSeesAndReleasesInheritedReservations` and `TestGatewayReleasesAnInheritedReservation` show the fix.
 
+## A reservation whose block is offline
+
+A release repeats the transfer, so nobody could release a payment whose block had left the window and gone offline while both gateways were down. In version 6, the ledger refunds an overdue reservation
+when it drops the partition that holds it. No lookup can find that payment any more, so none misses its outcome. `TestReservationIsReleasedWhenItsRecordExpires` shows it.
+An undated payment is not refunded in this way, since its lookup would stay pending for ever, and a release without the transfer would be an encoding that gateways of v0.5.0 skip.
+
 ## The release at an epoch change
 
 A test of the core suspected, from reading, that the release after both parties have left was marked with the block of the last request. `TestReleaseAtAnEpochChangeIsListedAsAChangeOfThatBlock` confirmed it:

@@ -119,7 +119,7 @@ func BenchmarkBusinessDay(b *testing.B) {
 	ledger, block := newClaimedLedger(b, memberCount, 3_000_000), &application.Context{Time: time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)}
 	for range 365 {
 		block.Sequence, block.Time = block.Sequence+1, block.Time.AddDate(0, 0, 1)
-		ledger.state.advanceCalendar(block)
+		ledger.advanceCalendar(block)
 		for pair := range memberCount * memberCount {
 			ledger.state.day.addPayment(pair/memberCount, pair%memberCount, 1<<40)
 		}

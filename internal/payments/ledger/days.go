@@ -73,8 +73,9 @@ func (s *state) setClock(clock *DayClock) {
 }
 
 // advanceCalendar closes the days that are due at the time of block, which becomes the first block of
-// the open day, and drops the partitions that leave the window.
-func (s *state) advanceCalendar(block *application.Context) {
+// the open day, and drops what leaves the window.
+func (ledger *Ledger) advanceCalendar(block *application.Context) {
+	s := ledger.state
 	if block.Time.Before(s.closeTime) {
 		return
 	}
@@ -94,6 +95,9 @@ func (s *state) advanceCalendar(block *application.Context) {
 		s.payers[member].dropPartitions(c.Cutoff)
 	}
 	s.formerMappings.dropMappings(c.Cutoff)
+	if s.version >= versionAbandonedReservations {
+		ledger.releaseAbandonedReservations(block.Time)
+	}
 }
 
 func (s *state) closeDay(lastSequence uint64, closeTime time.Time) {

@@ -78,7 +78,7 @@ func (ledger *Ledger) Execute(request *application.Request, results application.
 		}
 		return
 	}
-	ledger.state.advanceCalendar(&request.Context)
+	ledger.advanceCalendar(&request.Context)
 	offset, isPrepared := ledger.window.findRequest(request)
 	if !isPrepared {
 		defer ledger.startWindow([]*application.Request{request})()

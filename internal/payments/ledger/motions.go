@@ -58,7 +58,7 @@ func (ledger *Ledger) ApplyMotion(context application.Context, motion applicatio
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	ledger.table.sequence = context.Sequence
-	ledger.state.advanceCalendar(&context)
+	ledger.advanceCalendar(&context)
 	if planned, err := ledger.planMotion(context.Version, motion); err == nil {
 		ledger.state.invalidateOpenDay()
 		planned.apply()
@@ -138,7 +138,7 @@ func (ledger *Ledger) planDuplicateWindow(_ int, arguments []string) (plan, erro
 	}, err
 }
 
-func (ledger *Ledger) planReassignment(_ int, arguments []string) (plan, error) {
+func (ledger *Ledger) planReassignment(version int, arguments []string) (plan, error) {
 	members := ledger.state.directory.members
 	leaver, err := ParseInteger("leaver", arguments[0], 0, len(members)-1)
 	switch {
@@ -155,6 +155,9 @@ func (ledger *Ledger) planReassignment(_ int, arguments []string) (plan, error) 
 		func() {
 			ledger.updateDirectory(func(d *directorySource) { d.reassignAccounts(leaver, successor) })
 			ledger.state.day.reassignBalance(leaver, successor)
+			if version >= versionSuccessorClaim {
+				ledger.state.payers[successor].requireNewClaim()
+			}
 		},
 	}, err
 }

@@ -53,6 +53,10 @@ const stoppedSessionFlag = 1 << 63
 // stopSession ends the paying session after a transfer that its gateway must seal again, so that no later transfer overtakes it.
 func (f *fence) stopSession() { f.Session ^= stoppedSessionFlag }
 
+// requireNewClaim is stopSession for a session that may have stopped already. The next one reads the member's
+// predecessors before it signs, so it repeats no payment of theirs.
+func (f *fence) requireNewClaim() { f.Session |= stoppedSessionFlag }
+
 func (f *fence) hasStopped(key int, session uint64) bool {
 	return f.isHeldBy(key, session^stoppedSessionFlag)
 }

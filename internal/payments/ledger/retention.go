@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/payment"
 )
@@ -44,6 +45,32 @@ func (p *payer) getRetentionCutoff(cutoff payment.Date) payment.Date {
 		return min(p.partitions[first].date, cutoff)
 	}
 	return cutoff
+}
+
+// releaseAbandonedReservations releases each undecided, dated reservation whose deadline has passed and whose partition has
+// been dropped. A decision repeats the transfer, whose block may then be offline, and no gateway holds the payment any more.
+func (ledger *Ledger) releaseAbandonedReservations(blockTime time.Time) {
+	s := ledger.state
+	for payer, own := range s.reservations.members {
+		if own == nil || own.outgoing.getLength() == 0 {
+			continue
+		}
+		cutoff := s.payers[payer].getRetentionCutoff(s.calendar.Cutoff)
+		var abandoned []payment.Position
+		for position, reserved := range own.outgoing.listValues(payment.Position{}) {
+			if s.findDay(position.Sequence, position.Sequence).Partition >= cutoff {
+				break
+			}
+			if reserved.isDated && !reserved.isDecided() && reserved.deadline.HasPassed(blockTime) {
+				ledger.table.addBalance(int(reserved.debtor), reserved.amount)
+				s.reservations.removeIncoming(payer, position, reserved)
+				abandoned = append(abandoned, position)
+			}
+		}
+		for _, position := range abandoned {
+			own.outgoing.removeValue(position)
+		}
+	}
 }
 
 func (s *state) appendRetentions(buffer []byte) []byte {

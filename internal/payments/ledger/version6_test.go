@@ -98,13 +98,41 @@ func TestPartitionIsRetainedForTheWindowAfterADecision(t *testing.T) {
 	require.Equal(t, h.payer.execute(payment.AppendReadPartition(nil, 1)).PaymentCount, 0)
 }
 
-func TestLateReleaseRetainsNoExpiredPartition(t *testing.T) {
+func TestLateReleaseDoesNotRetainAPartitionAgain(t *testing.T) {
 	h := newAcceptanceHarness(t, Rules{DuplicateWindowDays: 2})
 	h.beginVersion6()
-	decision := h.reserveBeforeTheClose()
+	accepted, released := h.reserveBeforeTheClose(), h.reserveBeforeTheClose()
+	h.payee.requireVerdict(accepted, payment.VerdictAccept, payment.ReasonNone)
 	h.advanceDays(2)
-	h.payer.requireVerdict(decision, payment.VerdictRelease, payment.ReasonExpired)
-	require.Equal(t, h.payer.execute(payment.AppendReadPayer(nil)).Cutoff, firstDay+1)
+	h.payer.requireVerdict(released, payment.VerdictRelease, payment.ReasonExpired)
+	h.advanceDays(1)
+	require.Equal(t, h.payer.execute(payment.AppendReadPayer(nil)).Cutoff, firstDay+2)
+}
+
+func TestReservationIsReleasedWhenItsRecordExpires(t *testing.T) {
+	h := newAcceptanceHarness(t, Rules{DuplicateWindowDays: 2})
+	h.beginVersion6()
+	undated, dated := h.reserveAmount(1), h.reserveBeforeTheClose()
+	h.advanceDays(1)
+	require.Equal(t, h.payer.execute(encodeRead(getGeneratedID(0))).ReservedAmount, 11)
+	h.advanceDays(1)
+	account := h.payer.execute(encodeRead(getGeneratedID(0)))
+	require.Equal(t, [2]int64{account.Balance, account.ReservedAmount}, [2]int64{payment.GeneratedBalance, 1})
+	require.Equal(t, h.payee.execute(payment.AppendReadPosition(nil)).Position.IncomingCount, 1)
+	h.payee.requireVerdict(dated, payment.VerdictAccept, payment.ReasonNotReserved)
+	h.payer.requireVerdict(undated, payment.VerdictRelease, payment.ReasonExpired)
+}
+
+func TestSuccessorPaysOnlyAfterANewClaim(t *testing.T) {
+	h := newHarness(t, Rules{}).beginVersion2().beginVersion6()
+	successor := h.openSession(0, 1).claimFence()
+	h.retireMembers(1, 2)
+	for _, leaver := range []string{"1", "2"} {
+		h.applyMotion("reassign-accounts " + leaver + " 0")
+		successor.requireReason(plainPayment, payment.ReasonNotPayingSession)
+		successor.requireReason(payment.AppendClaim(nil, 1, nil), payment.ReasonNotPayingSession)
+	}
+	h.openSession(0, 2).claimFence().requireReason(plainPayment, payment.ReasonNone)
 }
 
 func TestDeadlineMayBeAMinuteAheadOfAClockThatBlockTimeTrails(t *testing.T) {

@@ -70,6 +70,10 @@ const (
 	versionDeadlineTolerance = 6
 	// versionInheritedReservations lets the new owner of a former payer's accounts see and release its reservations.
 	versionInheritedReservations = 6
+	// versionAbandonedReservations releases an overdue reservation whose record has expired, without a decision.
+	versionAbandonedReservations = 6
+	// versionSuccessorClaim makes the new owner of a former member's accounts claim its paying session again.
+	versionSuccessorClaim = 6
 )
 
 // versionMigrations holds what must happen to the state, once, when a version activates.

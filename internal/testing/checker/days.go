@@ -45,6 +45,7 @@ func (l *sequentialLedger) advanceDay(call *ledgerCall) {
 		}
 		l.cutoff = max(l.cutoff, payment.Date(max(0, int(today)-l.rules.DuplicateWindowDays)))
 		l.day = newLedgerDay(call.sequence, balances)
+		l.releaseAbandonedReservations(call)
 	}
 }
 

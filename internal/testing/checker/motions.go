@@ -64,6 +64,9 @@ func (m motions) planMotion(words []string) func() {
 			l.day.reassigned[numbers[1]] -= balance
 			l.day.reassigned[numbers[2]] += balance
 			l.successors[numbers[1]] = numbers[2]
+			if m.committee.Version >= protocol.Version6 {
+				l.getPayer(numbers[2]).isStopped = true
+			}
 		}
 	case isMotion("account-quota", 2) && isActive(numbers[1]) && numbers[2] >= 0 && numbers[2] <= 500_000_000:
 		return func() { l.quotas[numbers[1]] = numbers[2] }

@@ -205,6 +205,19 @@ func (l *sequentialLedger) endReservationsOfFormerMembers(committee *protocol.Co
 	}
 }
 
+func (l *sequentialLedger) releaseAbandonedReservations(call *ledgerCall) {
+	if call.committee.Version < protocol.Version6 {
+		return
+	}
+	for position, reserved := range maps.Clone(l.acceptance.reservations) {
+		isOverdue := reserved.outcome == nil && call.time.ToTime().After(time.UnixMilli(int64(reserved.transfer.ExpiresAt)))
+		if isOverdue && reserved.transfer.Date != 0 && reserved.day < l.getRetentionCutoff(l.getPayer(reserved.debtor.owner)) {
+			l.acceptance.reservedAmounts[reserved.debtor.index] -= reserved.transfer.Amount
+			l.acceptance.removeReservation(position)
+		}
+	}
+}
+
 func (l *sequentialLedger) readPosition(call *ledgerCall) payment.Result {
 	member := call.getMember()
 	result := payment.Result{Today: l.today, Balance: l.sumBalancesByOwner()[member]}
