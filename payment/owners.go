@@ -17,7 +17,11 @@ const (
 // AppendQueryOwners appends a query for the owners of valid, normalized account IDs. See DecodeOwners. As an ordered
 // instruction it is malformed.
 func AppendQueryOwners(buffer []byte, accountIDs []string) []byte {
-	buffer = append(buffer, byte(KindQueryOwners))
+	return appendAccountQuery(buffer, KindQueryOwners, accountIDs)
+}
+
+func appendAccountQuery(buffer []byte, kind Kind, accountIDs []string) []byte {
+	buffer = append(buffer, byte(kind))
 	for _, id := range accountIDs {
 		buffer = append(append(buffer, '\n'), id...)
 	}
@@ -26,7 +30,11 @@ func AppendQueryOwners(buffer []byte, accountIDs []string) []byte {
 
 // DecodeQueryOwners is the inverse of AppendQueryOwners.
 func DecodeQueryOwners(query []byte) (accountIDs []string, isValid bool) {
-	if bytes.Count(query, []byte{'\n'}) > MaxOwnerQueryAccounts {
+	return decodeAccountQuery(query, KindQueryOwners)
+}
+
+func decodeAccountQuery(query []byte, kind Kind) (accountIDs []string, isValid bool) {
+	if len(query) == 0 || Kind(query[0]) != kind || bytes.Count(query, []byte{'\n'}) > MaxOwnerQueryAccounts {
 		return nil, false
 	}
 	parts := strings.Split(string(query), "\n")
@@ -35,7 +43,7 @@ func DecodeQueryOwners(query []byte) (accountIDs []string, isValid bool) {
 			return nil, false
 		}
 	}
-	return parts[1:], parts[0] == string(rune(KindQueryOwners))
+	return parts[1:], len(parts[0]) == 1
 }
 
 // EncodeOwners returns the response to AppendQueryOwners. An account that a transfer cannot name has NoMember.

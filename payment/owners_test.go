@@ -26,3 +26,16 @@ func FuzzOwnerResponses(f *testing.F) {
 		}
 	})
 }
+
+func FuzzCreditorQuery(f *testing.F) {
+	f.Add(AppendQueryCreditors(nil, []string{"a", "b"}))
+	f.Add(EncodeCreditors([]Creditor{{Owner: NoMember}, {Owner: 3, RequiresMember: true}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if accountIDs, isValid := DecodeQueryCreditors(data); isValid && string(AppendQueryCreditors(nil, accountIDs)) != string(data) {
+			t.Errorf("the query %q has the accounts %q", data, accountIDs)
+		}
+		if creditors, err := DecodeCreditors(data); err == nil && len(EncodeCreditors(creditors)) != len(data) {
+			t.Errorf("the response %q has the creditors %v", data, creditors)
+		}
+	})
+}

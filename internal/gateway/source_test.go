@@ -57,7 +57,7 @@ func (c *scriptedCluster) pruneHistory() {
 
 func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) query.StateAnswer {
 	c := s.cluster
-	if len(payload) > 0 && payload[0] == byte(payment.KindQueryOwners) {
+	if len(payload) > 0 && (payload[0] == byte(payment.KindQueryOwners) || payload[0] == byte(payment.KindQueryCreditors)) {
 		c.ownerQueryCount.Add(1)
 	}
 	if s.id == 0 {

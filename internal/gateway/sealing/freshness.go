@@ -37,10 +37,14 @@ type barrier struct {
 type confirmedOwners struct {
 	table   *ownerTable
 	barrier barrier
+	// version is the oldest under which table may have cached a creditor.
+	version protocol.Version
 }
 
+func (s *Sealer) getVersion() protocol.Version { return s.config.Ledger.GetEpochs().Latest().Version }
+
 func (s *Sealer) knowsActivation() bool {
-	return s.hasReadActivation.Load() || s.config.Ledger.GetEpochs().Latest().Version >= payment.CompactVersion
+	return s.hasReadActivation.Load() || s.getVersion() >= payment.CompactVersion
 }
 
 // raiseBarrier returns the latest barrier, which includes added.

@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -59,13 +60,16 @@ func (c *staleCluster) RaiseMinimumSequence(sequence protocol.Sequence) {
 	c.minimumSequence = max(c.minimumSequence, sequence)
 }
 
-func (c *staleCluster) QueryAgreedAnswer(context.Context, []byte) ([]byte, error) {
+func (c *staleCluster) QueryAgreedAnswer(_ context.Context, query []byte) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queryCount++
+	if accounts, isValid := payment.DecodeQueryCreditors(query); isValid {
+		return payment.EncodeCreditors([]payment.Creditor{{Owner: 3, RequiresMember: accounts[0] == "opened"}}), nil
+	}
 	listed := payment.BankCodeOwner{HasOwner: true, HasSeveralAccounts: true, Member: c.owners[c.minimumSequence]}
 	copy(listed.Code[:], testBankCode)
-	return payment.EncodeBankCodeListing(&payment.BankCodeListing{Revision: uint64(listed.Member), Codes: []payment.BankCodeOwner{listed}}), nil
+	return payment.EncodeBankCodeListing(&payment.BankCodeListing{Revision: uint64(listed.Member), HasOtherIDs: true, Codes: []payment.BankCodeOwner{listed}}), nil
 }
 
 // appendBlock saves a block after which owner has testBankCode.
@@ -99,11 +103,11 @@ func startSealer(t *testing.T) (*Sealer, *staleCluster) {
 	return sealer, cluster
 }
 
-// sealPayment returns the member for which a payment to testIBAN is encrypted.
+// sealPayment returns the member for which a payment is encrypted. Its default creditor is testIBAN.
 func sealPayment(t *testing.T, sealer *Sealer, transfer payment.Transfer) (recipient int, _ error) {
 	transfer.ID = "p"
 	transfer.Debtor = "debtor"
-	transfer.Creditor = testIBAN
+	transfer.Creditor = cmp.Or(transfer.Creditor, testIBAN)
 	transfer.Amount = 1
 	data, err := payment.AppendUnsealedTransfer(nil, transfer)
 	require.NoError(t, err)
@@ -199,5 +203,16 @@ func TestOnlyThePayerReadsAPaymentThatNamesAnotherMemberThanTheOwner(t *testing.
 	sealer, _ := startSealer(t)
 	for namedMember, expected := range map[int]int{1: 1, 2: 0} {
 		requireRecipient(t, sealer, payment.Transfer{Reference: "private", HasCreditorMember: true, CreditorMember: namedMember}, expected)
+	}
+}
+
+func TestOnlyThePayerReadsAPaymentThatLacksARequiredMember(t *testing.T) {
+	sealer, _ := startSealer(t)
+	// The second round uses the cache.
+	for range 2 {
+		requireRecipient(t, sealer, payment.Transfer{Reference: "private", Creditor: "opening"}, 3)
+		requireRecipient(t, sealer, payment.Transfer{Reference: "private", Creditor: "opened"}, 0)
+		requireRecipient(t, sealer, payment.Transfer{Reference: "private", Creditor: "opened", HasCreditorMember: true, CreditorMember: 3}, 3)
+		requireRecipient(t, sealer, payment.Transfer{Reference: "private", Creditor: "opened", HasCreditorMember: true, CreditorMember: 2}, 0)
 	}
 }

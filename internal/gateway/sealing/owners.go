@@ -22,8 +22,8 @@ func (s *Sealer) loadOwners(ctx context.Context, earliestTime time.Duration) (*c
 	if s.isConfirmedSince(known, earliestTime) {
 		return known, nil
 	}
-	loaded := &confirmedOwners{barrier: s.getBarrier()}
-	if known != nil && !s.isInvalidated(known) {
+	loaded := &confirmedOwners{barrier: s.getBarrier(), version: s.getVersion()}
+	if known != nil && !s.isInvalidated(known) && known.version == loaded.version {
 		loaded.table = known.table
 	}
 	s.config.Ledger.RaiseMinimumSequence(loaded.barrier.sequence)
@@ -63,17 +63,4 @@ func (s *Sealer) readTable(ctx context.Context, known *ownerTable) (*ownerTable,
 		return nil, fmt.Errorf("read the owners of bank codes: %w", err)
 	}
 	return newOwnerTable(listing), nil
-}
-
-// queryOwners returns the owner of each of accounts, or payment.NoMember.
-func (s *Sealer) queryOwners(ctx context.Context, accounts []string) ([]int32, error) {
-	response, err := s.config.Ledger.QueryAgreedAnswer(ctx, payment.AppendQueryOwners(nil, accounts))
-	if err != nil {
-		return nil, fmt.Errorf("read the owners of %d creditors: %w", len(accounts), err)
-	}
-	owners, err := payment.DecodeOwners(response)
-	if err != nil || len(owners) != len(accounts) {
-		return nil, fmt.Errorf("the ledger has listed %d owners, expected %d", len(owners), len(accounts))
-	}
-	return owners, nil
 }

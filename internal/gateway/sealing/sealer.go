@@ -202,7 +202,8 @@ func (r *sealingRun) findRecipient() (recipient int, isKnown bool) {
 	if !transfer.HasCreditorMember && !r.table.hasOtherIDs && !payment.IsValidIBAN(string(transfer.Creditor)) {
 		return payment.NoMember, true
 	}
-	return r.table.findAccountOwner(transfer.Creditor)
+	creditor, isKnown := r.table.findCreditor(transfer.Creditor)
+	return getPayee(transfer, creditor), isKnown
 }
 
 // encodeTransfer returns the decoded transfer, with an envelope for recipient if it needs one.
@@ -222,19 +223,19 @@ func (r *sealingRun) encodeTransfer(recipient int) (_ []byte, err error) {
 }
 
 func (r *sealingRun) sealForQueriedOwners(ctx context.Context, transfers []*Transfer) error {
-	creditors := make([]string, len(transfers))
+	accounts := make([]string, len(transfers))
 	for index, transfer := range transfers {
 		r.decodeTransfer(transfer)
-		creditors[index] = string(r.instruction.Creditor)
+		accounts[index] = string(r.instruction.Creditor)
 	}
-	owners, err := r.queryOwners(ctx, creditors)
+	creditors, err := r.queryCreditors(ctx, accounts)
 	if err != nil {
 		return err
 	}
-	r.table.addAccounts(creditors, owners)
+	r.table.addAccounts(accounts, creditors)
 	for index, transfer := range transfers {
 		r.decodeTransfer(transfer)
-		transfer.Data, err = r.encodeTransfer(int(owners[index]))
+		transfer.Data, err = r.encodeTransfer(getPayee(r.instruction, creditors[index]))
 		if err != nil {
 			return err
 		}

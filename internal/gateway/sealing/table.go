@@ -36,13 +36,13 @@ type ownerTable struct {
 
 	// mutex guards accounts, which holds the owners of existing accounts that codes does not cover.
 	mutex    sync.RWMutex
-	accounts map[string]uint16
+	accounts map[string]payment.Creditor
 }
 
 func newOwnerTable(listing *payment.BankCodeListing) *ownerTable {
 	table := &ownerTable{
 		revision: listing.Revision, hasOtherIDs: listing.HasOtherIDs,
-		codes: make(map[payment.PaddedBankCode]payment.BankCodeOwner, len(listing.Codes)), formerMembers: map[int]int{}, accounts: map[string]uint16{},
+		codes: make(map[payment.PaddedBankCode]payment.BankCodeOwner, len(listing.Codes)), formerMembers: map[int]int{}, accounts: map[string]payment.Creditor{},
 	}
 	for _, listed := range listing.Codes {
 		table.codes[listed.Code] = listed
@@ -121,24 +121,24 @@ func (t *ownerTable) getCurrentOwner(member int) int {
 	return member
 }
 
-// findAccountOwner returns an owner that addAccounts has stored.
-func (t *ownerTable) findAccountOwner(account []byte) (owner int, isKnown bool) {
+// findCreditor returns what addAccounts has stored for account.
+func (t *ownerTable) findCreditor(account []byte) (_ payment.Creditor, isKnown bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	member, isKnown := t.accounts[string(account)]
-	return int(member), isKnown
+	creditor, isKnown := t.accounts[string(account)]
+	return creditor, isKnown
 }
 
 // addAccounts omits the accounts that do not exist, because those may be opened at any time.
-func (t *ownerTable) addAccounts(accounts []string, owners []int32) {
+func (t *ownerTable) addAccounts(accounts []string, creditors []payment.Creditor) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.accounts) >= maxCachedAccounts {
 		clear(t.accounts)
 	}
-	for index, owner := range owners {
-		if owner != payment.NoMember {
-			t.accounts[accounts[index]] = uint16(owner)
+	for index, creditor := range creditors {
+		if creditor.Owner != payment.NoMember {
+			t.accounts[accounts[index]] = creditor
 		}
 	}
 }

@@ -97,5 +97,8 @@ func (ledger *Ledger) queryEnvelopes(member int, kind payment.Kind, query []byte
 	case ledger.state.version >= versionAccountDigests && payment.IsQueryAccountDigests(query):
 		return ledger.queryAccountDigests()
 	}
+	if accountIDs, isValid := payment.DecodeQueryCreditors(query); isValid && ledger.state.version >= payment.CreditorQueryVersion {
+		return payment.EncodeCreditors(ledger.describeCreditors(accountIDs))
+	}
 	return nil
 }

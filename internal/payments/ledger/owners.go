@@ -28,13 +28,22 @@ type accountDigestListing struct {
 func (ledger *Ledger) queryOwners(query []byte) []byte {
 	accountIDs, _ := payment.DecodeQueryOwners(query) // Decode has validated it.
 	owners := make([]int32, len(accountIDs))
-	for index, id := range accountIDs {
-		owners[index] = payment.NoMember
-		if found, reason := ledger.findAccount(anyMember, []byte(id)); reason == payment.ReasonNone {
-			owners[index] = int32(ledger.state.directory.getOwner(found.record))
-		}
+	for index, creditor := range ledger.describeCreditors(accountIDs) {
+		owners[index] = creditor.Owner
 	}
 	return payment.EncodeOwners(owners)
+}
+
+func (ledger *Ledger) describeCreditors(accountIDs []string) []payment.Creditor {
+	creditors := make([]payment.Creditor, len(accountIDs))
+	for index, id := range accountIDs {
+		creditors[index].Owner = payment.NoMember
+		if found, reason := ledger.findAccount(anyMember, []byte(id)); reason == payment.ReasonNone {
+			creditors[index].Owner = int32(ledger.state.directory.getOwner(found.record))
+			creditors[index].RequiresMember = ledger.state.directory.checkNamedMember(&payment.Instruction{}, []byte(id), &found) != payment.ReasonNone
+		}
+	}
+	return creditors
 }
 
 func (ledger *Ledger) queryBankCodes(query []byte) []byte {
