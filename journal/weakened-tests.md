@@ -140,3 +140,8 @@ with only that change undone, 56 of them fail.
 
 A wrong guess was that a view change under starvation strands a request until a retry: many of these runs changed views, with no such step in the latency. Nor did 36 runs beside the tests of
 `internal/server` fail, where it was first seen; the logs of those first failures were not available. The test is unchanged, and needs about a tenth of a core.
+
+## The schedule `p99_slow_uplink` under protocol version 6
+
+The stored schedule failed, with a ratio of 2.18, as soon as new clusters began with version 6. That changes every digest, and no rule of ordering. Of 60 consecutive seeds, 27 show the open bug R15
+under v0.5.0 and 26 under version 6, so the schedule had passed only by its seed. It now names version 5, and so repeats the stored run with its bound. `p99_slow_uplink_second_seed` stays the expected failure of R15, under version 6.

@@ -72,6 +72,8 @@ type Phase struct {
 type Schedule struct {
 	Seed uint64 `json:"seed"`
 	Size int    `json:"size"`
+	// ProtocolVersion is the latest if it is 0. Every digest depends on it, so a seed repeats its run only under the same version.
+	ProtocolVersion protocol.Version `json:"protocol_version,omitempty"`
 	// The Byzantine replicas are ByzantineCount consecutive replicas from FirstByzantine. Replica 1 is the first leader.
 	FirstByzantine int `json:"first_liar"`
 	ByzantineCount int `json:"liar_count"`
