@@ -179,3 +179,21 @@ func TestFenceOnALaterSegmentMarksNoNewRowAsRepeated(t *testing.T) {
 		}
 	}
 }
+
+// W2013: the last row is a second match for the original of the returns.
+func TestRetryOfABatchRepeatsThatAReturnExceedsItsOriginal(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	original, later := newOwnPayment("original"), newOwnPayment("later")
+	original.EndToEndID = "shared"
+	later.EndToEndID = "shared"
+	payer.requireSettled(original)
+	selector := api.Original{EndToEndID: "shared"}
+	batch, err := api.EncodeBatch([]api.Payment{newReturn("first", "1", selector), newReturn("second", "1", selector), later})
+	require.NoError(t, err)
+	for range 2 {
+		var response api.BatchOutcome
+		require.NoError(t, payer.client.SendWithRetries(t.Context(), api.NewBatchRequest(batch, &response)))
+		require.Equal(t, response.Outcomes[1].Reason, "return_exceeds_original")
+	}
+}

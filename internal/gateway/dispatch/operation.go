@@ -104,6 +104,10 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 		// The original of the earlier attempt has expired, or the pin hides its successor.
 		o.reason = pinnedRefusal
 		o.isRefusedByPin = true
+	case o.reason == payment.ReasonAmbiguousOriginal && pinnedRefusal == payment.ReasonReturnExceedsOriginal:
+		// The second match has arrived since the earlier attempt, perhaps as a later row of the batch.
+		o.reason = pinnedRefusal
+		o.isRefusedByPin = true
 	case o.reason != payment.ReasonNone:
 	case o.date > current.today:
 		o.reason = payment.ReasonFutureDate
