@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -22,6 +23,26 @@ type EncodedBatch struct {
 	paymentEnds []int
 	// header is shared by the attempts, so that all refuse the same rows.
 	header http.Header
+	// firstAttemptTime is shared by the attempts too, and is zero before the first.
+	firstAttemptTime *time.Time
+}
+
+// maxBatchRetryDuration is less than the shortest duplicate window. A gateway of v0.4.0 records no refusal, so a later retry
+// could execute a row whose ID was in use at the first attempt. A client cannot tell whether such a gateway got a lost attempt.
+const maxBatchRetryDuration = 20 * time.Hour
+
+var errBatchRetryTimeout = fmt.Errorf("the first attempt of the batch began over %v ago, so a retry could execute its rows out of order", maxBatchRetryDuration)
+
+// beginAttempt fails if a further attempt could change the order of the rows.
+func (b EncodedBatch) beginAttempt() error {
+	switch {
+	case len(b.paymentIDs) < 2:
+	case b.firstAttemptTime.IsZero():
+		*b.firstAttemptTime = time.Now()
+	case time.Since(*b.firstAttemptTime) > maxBatchRetryDuration:
+		return errBatchRetryTimeout
+	}
+	return nil
 }
 
 // EncodeBatch returns the body of the request that submits payments.
@@ -29,7 +50,7 @@ func EncodeBatch(payments []Payment) (EncodedBatch, error) {
 	const typicalPaymentSize = 256
 	body := bytes.NewBuffer(make([]byte, 0, len(payments)*typicalPaymentSize))
 	body.WriteString(batchPrefix)
-	batch := EncodedBatch{paymentIDs: make([]string, len(payments)), paymentEnds: make([]int, len(payments)), header: http.Header{}}
+	batch := EncodedBatch{paymentIDs: make([]string, len(payments)), paymentEnds: make([]int, len(payments)), header: http.Header{}, firstAttemptTime: new(time.Time)}
 	for index := range payments {
 		if index > 0 {
 			body.WriteByte(',')

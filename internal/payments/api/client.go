@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,9 @@ type Client struct {
 	baseURL       string
 	authorization string
 	httpClient    *http.Client
-	tlsConfig     *tls.Config
+	// unpooledClient makes a connection for each request. It is nil unless the client certificate can be renewed.
+	unpooledClient *http.Client
+	tlsConfig      *tls.Config
 	// fencingToken holds the gateway's latest value of FenceHeader, or nil.
 	fencingToken *atomic.Pointer[string]
 }
@@ -68,8 +71,12 @@ func NewClient(directory *config.Directory, baseURL string) (*Client, error) {
 			return nil, err
 		}
 	}
-	if tlsConfig.Certificates, err = loadClientCertificates(directory.Settings.Gateway); err != nil {
-		return nil, err
+	if directory.Settings.Gateway.ClientCertificate != "" {
+		certificate := &clientCertificate{settings: directory.Settings.Gateway}
+		if _, err := certificate.loadCertificate(); err != nil {
+			return nil, err
+		}
+		tlsConfig.GetClientCertificate = certificate.selectCertificate
 	}
 	return NewClientWithToken(cmp.Or(baseURL, scheme+"://"+GetDialAddress(directory.Settings.Listen.Gateway, "localhost")), token, tlsConfig)
 }
@@ -86,10 +93,16 @@ func NewClientWithToken(baseURL, token string, tlsConfig *tls.Config) (*Client, 
 	if parsed.Scheme == "http" && !IsLoopback(net.JoinHostPort(parsed.Hostname(), parsed.Port())) {
 		return nil, fmt.Errorf("gateway URL %s would send the token unencrypted; use https for a host that is not loopback", baseURL)
 	}
-	return &Client{
+	created := &Client{
 		baseURL: parsed.Scheme + "://" + parsed.Host, authorization: "Bearer " + token,
 		httpClient: newHTTPClient(transport), tlsConfig: tlsConfig, fencingToken: new(atomic.Pointer[string]),
-	}, nil
+	}
+	if tlsConfig != nil && tlsConfig.GetClientCertificate != nil {
+		unpooled := transport.Clone()
+		unpooled.DisableKeepAlives = true
+		created.unpooledClient = newHTTPClient(unpooled)
+	}
+	return created, nil
 }
 
 // newHTTPClient follows no redirect. A gateway sends none to a request with FenceHeader. A proxy's could turn a POST
@@ -132,19 +145,6 @@ func newTLSConfig(certificatePath string) (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots}, nil
 }
 
-func loadClientCertificates(settings config.GatewaySettings) ([]tls.Certificate, error) {
-	if settings.ClientCertificate == "" {
-		return nil, nil
-	}
-	chain, chainError := textfile.Read(settings.ClientCertificate)
-	key, keyError := settings.ReadClientKey()
-	certificate, err := tls.X509KeyPair(chain, key)
-	if err := cmp.Or(chainError, keyError, err); err != nil {
-		return nil, fmt.Errorf("load the client certificate %s: %w", settings.ClientCertificate, err)
-	}
-	return []tls.Certificate{certificate}, nil
-}
-
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
@@ -155,7 +155,7 @@ func IsRetryable(err error) bool {
 		return failure.HTTPStatus == http.StatusTooManyRequests || failure.HTTPStatus >= http.StatusInternalServerError
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted
+	return !isUntrusted && !errors.Is(err, errBatchRetryTimeout)
 }
 
 // Retry repeats call until it succeeds or fails for good. If ctx ends first, it returns the last failure
@@ -218,6 +218,9 @@ func (c *Client) fetchResponse(ctx context.Context, request *Request) (response,
 		return c.exchangeMessages(ctx, request, nil, nil)
 	}
 	if batch, isEncoded := request.Body.(EncodedBatch); isEncoded {
+		if err := batch.beginAttempt(); err != nil {
+			return response{}, err
+		}
 		return c.sendFenced(ctx, request, batch.header, batch.body)
 	}
 	body, err := json.Marshal(request.Body)
@@ -269,7 +272,23 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, header ht
 	}
 	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", c.authorization)
-	return c.httpClient.Do(request)
+	opened, err := c.httpClient.Do(request)
+	isRepeatable := body == nil || request.GetBody != nil
+	if err != nil || !isUnauthorized(opened) || c.unpooledClient == nil || !isRepeatable {
+		return opened, err
+	}
+	// The connection may have outlasted its certificate. The refused request has had no effect.
+	_ = opened.Body.Close() // The response is discarded.
+	repeated := request.Clone(ctx)
+	if body != nil {
+		repeated.Body, _ = request.GetBody() // It reads from memory.
+	}
+	return c.unpooledClient.Do(repeated)
+}
+
+// isUnauthorized reports whether a gateway, and not a proxy, has responded with 401.
+func isUnauthorized(opened *http.Response) bool {
+	return opened.StatusCode == http.StatusUnauthorized && opened.Header.Get(GatewayStatusHeader) == strconv.Itoa(http.StatusUnauthorized)
 }
 
 // ReadBody is io.ReadAll with few allocations for a body of contentLength bytes, which is -1 if unknown.

@@ -44,10 +44,14 @@ type multiplexedCall struct {
 	err     error
 }
 
-// OpenPaymentMultiplexer is OpenPaymentStream for concurrent callers.
+// OpenPaymentMultiplexer is OpenPaymentStream for concurrent callers. It fails if the stream is slower than single requests.
 func (c *Client) OpenPaymentMultiplexer(ctx context.Context, lineTimeout time.Duration) (*PaymentMultiplexer, error) {
 	stream, err := c.OpenPaymentStream(ctx, OrderNone, lineTimeout)
 	if err != nil {
+		return nil, err
+	}
+	if err := stream.checkDelay(ctx); err != nil {
+		stream.Abort(err)
 		return nil, err
 	}
 	m := &PaymentMultiplexer{stream: stream, queued: make(chan *multiplexedCall, maxQueuedCalls), sent: make(chan *multiplexedCall, maxSentCalls)}
