@@ -48,6 +48,8 @@ type Request struct {
 	// instruction after its size (the shortest varint), so it can stand for the instructions in another hash.
 	Digest [32]byte
 	Header []byte
+	// Signature is the client's, or nil if that of a later request covers this one. Participants cannot read those of others.
+	Signature []byte
 }
 
 // Application is a deterministic state machine. Its methods are called one at

@@ -10,8 +10,8 @@ type ParticipantHost interface {
 	UpdateParticipants(context Context, participants []Participant)
 	// GetLastLinkedSequence returns the last block in which a result has a Link to member, or 0.
 	GetLastLinkedSequence(member int) uint64
-	// AppendLinks appends the links of result, which block sequence produced. It must depend only on its arguments,
-	// because it is called concurrently with every other method.
+	// AppendLinks appends the links of result, which block sequence produced. It is called concurrently with every other
+	// method. Once the state has reached that block, the links must depend only on the arguments.
 	AppendLinks(links []Link, result []byte, sequence uint64) []Link
 }
 

@@ -10,6 +10,8 @@ const (
 
 	// linkMemberBits hold the number of any member. The distance to the previous block is above them.
 	linkMemberBits = 14
+	// linkMaskBits cover the distances of 87 years at 100 blocks a second, and keep a link exact in a JavaScript number.
+	linkMaskBits = 38
 )
 
 // MaxMemberCount bounds the members of a ledger, past and present.
@@ -23,7 +25,11 @@ func NewLink(member int, sequence, previousSequence uint64) Link {
 // GetMember returns the participant, which is never member 0.
 func (l Link) GetMember() int { return int(l % (1 << linkMemberBits)) }
 
-// GetPreviousSequence returns previousSequence of NewLink.
+// ToggleMask returns the link whose distance is the exclusive or of this one's and the low bits of mask. From protocol
+// version 6, the links in results have a mask that only replicas know.
+func (l Link) ToggleMask(mask uint64) Link { return l ^ Link(mask%(1<<linkMaskBits))<<linkMemberBits }
+
+// GetPreviousSequence returns previousSequence of NewLink, for a link without a mask.
 func (l Link) GetPreviousSequence(sequence uint64) uint64 {
 	return sequence - uint64(l>>linkMemberBits)
 }

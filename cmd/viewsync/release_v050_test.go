@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -84,4 +85,26 @@ func TestV050GatewayPaysAfterItInheritsAccounts(t *testing.T) {
 	c.decideProposal("remove 1024", 1, 2, 3)
 	c.decideProposal("motion reassign-accounts 1024 0", 1, 2, 3)
 	requireContains(t, c.runRelease(0, newPrivatePaymentCommand(t, "after", 0, 1)), "after,settled,", ",false\n")
+}
+
+// The links in a participant's results are masked from version 6 on.
+func TestV050ParticipantReadsItsPaymentsAcrossTheActivation(t *testing.T) {
+	c := startClusterOfV050(t)
+	participant := createParticipantKeys(t, "participant")
+	c.decideProposal("add-participants "+participant.getDescriptorPath(), 1, 2, 3)
+	runRelease := func(line string) string { return runProgram(t, c.release, participant.getArguments(line)...) }
+	runRelease(c.getJoinLine())
+	startProcess(t, exec.CommandContext(t.Context(), c.release, participant.getArguments("gateway")...))
+	runRelease("accounts open own")
+	const paymentCount = 7
+	for index := range paymentCount {
+		if index < 4 {
+			c.upgradeNextReplica()
+		}
+		row := fmt.Sprintf("id,debtor,creditor,amount,expected_creditor_member\nincoming-%d,%s,own,1.00,1024\n", index, payment.GenerateAccount(0, 4).ID)
+		requireContains(t, c.runRelease(0, "submit "+writeTemporaryFile(t, row)), ",settled,")
+	}
+	require.Equal(t, strings.Count(runRelease("statement --date current"), "incoming-"), paymentCount)
+	require.NoError(t, c.Stop(1))
+	c.runCommand(1, "verify")
 }

@@ -78,7 +78,7 @@ func TestExecutorFollowsTheCommitteeThroughASnapshot(t *testing.T) {
 	last := newRequest(2, 9, 1, 0, 1)
 	requireEqual(t, restoredApp.request, application.Request{
 		Context: application.Context{Sequence: 6, Time: time.Unix(200, 0).UTC(), Version: 2, Member: 3, Key: 2}, Session: 9, Index: 2,
-		Digest: last.Digest, Header: last.AppendHeader(nil),
+		Digest: last.Digest, Header: last.AppendHeader(nil), Signature: last.Signature[:],
 	})
 	requireEqual(t, restored.saveState(store), f.saveState(store))
 }

@@ -100,6 +100,9 @@ func (w *window) addRequest(converted *application.Request, request *protocol.Re
 		shortestSize += size + (bits.Len(uint(size|1))+6)/7
 	}
 	*converted = application.Request{Session: request.Session, Instructions: instructions, Digest: request.Digest}
+	if !request.OmitsSignature {
+		converted.Signature = request.Signature[:]
+	}
 	// The header of a participant's request is longer than an application expects.
 	if shortestSize == len(request.Payload) && !request.Key.IsParticipant() {
 		start = len(w.headers)

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/payment"
@@ -52,6 +53,8 @@ type Ledger struct {
 	baselineAccountCount int
 
 	deadlineUse deadlineUse
+	// linkKey is a copy of state.linkKey, or nil before that is set.
+	linkKey atomic.Pointer[linkKey]
 
 	window   window
 	recorder recorder
@@ -79,6 +82,7 @@ func (ledger *Ledger) Execute(request *application.Request, results application.
 		return
 	}
 	ledger.advanceCalendar(&request.Context)
+	ledger.deriveLinkKey(request)
 	offset, isPrepared := ledger.window.findRequest(request)
 	if !isPrepared {
 		defer ledger.startWindow([]*application.Request{request})()

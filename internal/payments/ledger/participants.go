@@ -30,6 +30,8 @@ type participantState struct {
 	generation uint64
 	// lastLinkedSequence is the block of the last payment.Link to the participant.
 	lastLinkedSequence uint64
+	// maskedLink is the first link of that block. It matters only during the block, so snapshots omit it.
+	maskedLink payment.Link
 }
 
 // isParticipant accepts any number.
@@ -144,11 +146,20 @@ func (s *state) linkParticipants(sequence uint64, payer int, result *payment.Res
 		if !s.isParticipant(member) || side > 0 && member == payer {
 			continue
 		}
-		entry := s.getParticipant(member)
-		result.Links[linkCount] = payment.NewLink(member, sequence, entry.lastLinkedSequence)
-		entry.lastLinkedSequence = sequence
+		result.Links[linkCount] = s.addLink(member, sequence)
 		linkCount++
 	}
+}
+
+// addLink returns a link to the participant member in block sequence.
+func (s *state) addLink(member int, sequence uint64) payment.Link {
+	entry := s.getParticipant(member)
+	if entry.lastLinkedSequence == sequence && s.linkKey.masksBlock(sequence) {
+		return entry.maskedLink
+	}
+	entry.maskedLink = s.linkKey.toggleMask(payment.NewLink(member, sequence, entry.lastLinkedSequence), sequence)
+	entry.lastLinkedSequence = sequence
+	return entry.maskedLink
 }
 
 // GetLastLinkedSequence implements application.ParticipantHost.
@@ -162,12 +173,17 @@ func (ledger *Ledger) GetLastLinkedSequence(member int) uint64 {
 }
 
 // AppendLinks implements application.ParticipantHost.
-func (*Ledger) AppendLinks(links []application.Link, encoded []byte, sequence uint64) []application.Link {
+func (ledger *Ledger) AppendLinks(links []application.Link, encoded []byte, sequence uint64) []application.Link {
 	result, _ := payment.DecodeResult(encoded) // The result of a failed request has no link.
+	key := ledger.linkKey.Load()
 	for _, link := range result.Links {
-		if link != 0 {
-			links = append(links, application.Link{Member: link.GetMember(), PreviousSequence: link.GetPreviousSequence(sequence)})
+		if link == 0 {
+			continue
 		}
+		if key != nil {
+			link = key.toggleMask(link, sequence)
+		}
+		links = append(links, application.Link{Member: link.GetMember(), PreviousSequence: link.GetPreviousSequence(sequence)})
 	}
 	return links
 }

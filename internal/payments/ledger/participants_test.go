@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -54,20 +53,6 @@ func TestLinksLeadThroughEveryBlockThatConcernsAParticipant(t *testing.T) {
 	for member, expected := range map[int]uint64{0: 0, 1000: 0, 1024: last, 1025: last, 1026: 0} {
 		require.Equal(t, h.ledger.GetLastLinkedSequence(member), expected)
 	}
-}
-
-func TestPayerLearnsNoOtherBlockOfItsPayee(t *testing.T) {
-	_, voter, first, _ := newParticipantHarness(t)
-	voter.requireReason(encodeMemberPayment(0, 1024, 100), payment.ReasonNone)
-	voter.requireReason(encodeMemberPayment(0, 1025, 100), payment.ReasonNone)
-	otherSequence := voter.block.Sequence
-	result := first.execute(encodeMemberPayment(1024, 1025, 5))
-	require.Equal(t, result.Reason, payment.ReasonNone)
-	knownbug.ExpectFailure(t, "W1790", func(t testing.TB) {
-		for _, link := range result.Links {
-			require.Equal(t, link.GetPreviousSequence(first.block.Sequence) == otherSequence, false)
-		}
-	})
 }
 
 func (s testSession) readOwnDay(date payment.Date) *payment.Day {

@@ -60,6 +60,7 @@ func (ledger *Ledger) Restore(source application.Source) error {
 	ledger.markBaseline()
 	if restoredState != nil {
 		ledger.deadlineUse.addInstruction(restoredState.reservations.findLatestDeadline())
+		ledger.publishLinkKey()
 	}
 	return nil
 }

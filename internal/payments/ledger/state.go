@@ -22,6 +22,7 @@ type state struct {
 	recoveries []recovery
 	// participants is nil until there is one.
 	participants *participantTable
+	linkKey      linkKey
 	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
 	version        int
 	statusOrder    statusOrder

@@ -28,7 +28,7 @@ import (
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
 //	from version 5, the version (1 byte), the bankCodeTable, the reservationTable, and the list of payment.KeyHandover
-//	from version 6, the lists of formerMapping, of unassignedMappingCounts and of encodedRetention
+//	from version 6, the lists of formerMapping, of unassignedMappingCounts and of encodedRetention, and the linkKey
 //	last, and only with participants, the section of appendParticipants
 type (
 	encodedSchedule struct {
@@ -98,6 +98,7 @@ func (s *state) encode(balancePageCount int) []byte {
 		buffer = s.formerMappings.appendEncoding(buffer)
 		buffer = appendList(buffer, s.unassignedMappingCounts)
 		buffer = s.appendRetentions(buffer)
+		buffer = appendValue(buffer, &s.linkKey)
 	}
 	buffer = s.appendParticipants(buffer)
 	s.encodedSize = len(buffer)
@@ -216,6 +217,7 @@ func (d *stateDecoder) decodeVersionedSections(s *state, accountCount int) {
 		d.decodeFormerMappings(&s.formerMappings, accountCount)
 		s.unassignedMappingCounts = decodeList[uint16](d)
 		d.decodeRetentions(s.payers)
+		d.decodeValue(&s.linkKey)
 	}
 }
 

@@ -66,7 +66,7 @@ func NewHandler(config HandlerConfig) *Handler {
 	}
 	h := &Handler{config: config, logPool: newWorkerPool(config.Source, logWorkerCount), archivePool: newWorkerPool(config.ArchiveSource, archiveWorkerCount)}
 	if config.AppendLinks != nil {
-		h.sortedBlocks = newSortedBlockCache(config.AppendLinks)
+		h.sortedBlocks = newSortedBlockCache(&config)
 	}
 	return h
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -97,15 +98,32 @@ func (p *participantBlock) addEntry(entry query.Entry, link application.Link) {
 // however many of them follow it. It is safe for concurrent use.
 type sortedBlockCache struct {
 	appendLinks linkLister
+	// getLastLinkedSequence is that of HandlerConfig.
+	getLastLinkedSequence func(member protocol.MemberID) (last, executed protocol.Sequence, err error)
+	// executedSequence is one of its results. A call waits for the block that is being executed.
+	executedSequence atomic.Uint64
 
 	mutex  sync.Mutex
 	blocks *simplelru.LRU[protocol.Sequence, *sortedBlock]
 	size   int
 }
 
-func newSortedBlockCache(appendLinks linkLister) *sortedBlockCache {
+func newSortedBlockCache(config *HandlerConfig) *sortedBlockCache {
 	blocks, _ := simplelru.NewLRU[protocol.Sequence, *sortedBlock](math.MaxInt, nil) // It fails only for a size below 1.
-	return &sortedBlockCache{appendLinks: appendLinks, blocks: blocks}
+	return &sortedBlockCache{appendLinks: config.AppendLinks, getLastLinkedSequence: config.GetLastLinkedSequence, blocks: blocks}
+}
+
+// hasExecuted reports whether the state has reached block sequence. member is any participant.
+func (c *sortedBlockCache) hasExecuted(member protocol.MemberID, sequence protocol.Sequence) bool {
+	if uint64(sequence) <= c.executedSequence.Load() {
+		return true
+	}
+	_, executed, err := c.getLastLinkedSequence(member)
+	if err != nil {
+		return false
+	}
+	c.executedSequence.Store(uint64(executed))
+	return sequence <= executed
 }
 
 func (c *sortedBlockCache) findBlock(sequence protocol.Sequence) *sortedBlock {
@@ -133,6 +151,8 @@ func (s *scanner) readParticipantBlock(ctx context.Context, member protocol.Memb
 	s.bytesRead += selectionCost
 	sorted := s.sortedBlocks.findBlock(sequence)
 	if sorted == nil {
+		// During a replay the log is ahead of the state, and the links of its later blocks may still be wrong.
+		hasFinalLinks := s.sortedBlocks.hasExecuted(member, sequence)
 		block, err := s.source.ReadExecutedBlock(ctx, sequence)
 		if err == nil {
 			sorted, err = sortBlock(&block, s.sortedBlocks.appendLinks)
@@ -141,7 +161,9 @@ func (s *scanner) readParticipantBlock(ctx context.Context, member protocol.Memb
 			return nil, fmt.Errorf("read block %d: %w", sequence, err)
 		}
 		s.bytesRead += sorted.size / skippedByteDivisor
-		s.sortedBlocks.addBlock(sequence, sorted)
+		if hasFinalLinks {
+			s.sortedBlocks.addBlock(sequence, sorted)
+		}
 	}
 	if part := sorted.parts[member]; part != nil {
 		return part, nil
