@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 const (
@@ -156,8 +157,12 @@ func gatherRepeatedAnswers[T any](
 			go func() {
 				attemptContext, cancelAttempt := context.WithTimeout(progressContext, attemptTimeout)
 				defer cancelAttempt()
-				answer, err := attempt(attemptContext, selected.replica)
-				completions <- completion{selected, answer, err}
+				completed := completion{candidate: selected}
+				completed.err = recovery.CallIfEnabled(ctx, func() (err error) {
+					completed.answer, err = attempt(attemptContext, selected.replica)
+					return err
+				})
+				completions <- completed
 			}()
 		}
 		select {

@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/pipeline"
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 // A scan reads consecutive ranges of blocks concurrently. It holds at most
@@ -47,7 +48,7 @@ func (s Scan[Page]) Run(ctx context.Context, first, last protocol.Sequence, cons
 			current := &scannedRange[Page]{pages: make(chan Page, pageQueueLength)}
 			readers.Go(func() {
 				defer close(current.pages)
-				current.err = s.readRange(ctx, start, min(start+ScanRangeBlocks-1, last), current.pages)
+				current.err = recovery.CallIfEnabled(ctx, func() error { return s.readRange(ctx, start, min(start+ScanRangeBlocks-1, last), current.pages) })
 			})
 			if err := emit(current); err != nil {
 				return err

@@ -6,6 +6,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"mirova.example/viewsync/internal/network/listener"
 )
 
 const (
@@ -38,6 +40,7 @@ func adjustGCPercent() {
 	for current := 0; ; time.Sleep(gcTuningInterval) {
 		metrics.Read(sample)
 		target := max(getGCPercent(sample[0].Value.Uint64()), getGCPercentForStacks(sample[0].Value.Uint64(), sample[1].Value.Uint64()))
+		target = limitGCPercent(target, sample[0].Value.Uint64(), sample[1].Value.Uint64(), listener.GetMemoryLimit())
 		// SetGCPercent stops the world, so small differences are ignored.
 		if 5*max(target-current, current-target) > current {
 			debug.SetGCPercent(target)
@@ -52,4 +55,12 @@ func getGCPercent(liveBytes uint64) int {
 
 func getGCPercentForStacks(liveBytes, stackBytes uint64) int {
 	return int(min(100, 100*stackHeadroomFactor*stackBytes/max(liveBytes, 1)))
+}
+
+// limitGCPercent lowers percent, but not below minGCPercent, so that the heap and the stacks stay within half of
+// memoryLimit. The other half is for the sockets, the runtime, and what is allocated during a collection.
+func limitGCPercent(percent int, liveBytes, stackBytes, memoryLimit uint64) int {
+	usedBytes := max(liveBytes+stackBytes, 1)
+	freeBytes := max(memoryLimit/2, usedBytes) - usedBytes
+	return max(minGCPercent, int(min(uint64(percent), freeBytes/max(usedBytes/100, 1))))
 }

@@ -36,3 +36,10 @@ func TestManyStacksRaiseTheGCPercentUpToTheDefault(t *testing.T) {
 	require.Equal(t, getGCPercentForStacks(liveBytes, 10<<20), 50)
 	require.Equal(t, getGCPercentForStacks(liveBytes, 100<<20), 100)
 }
+
+func TestHeadroomShrinksNearTheMemoryLimit(t *testing.T) {
+	const memoryLimit = 1 << 30
+	require.Equal(t, limitGCPercent(100, 100<<20, 10<<20, memoryLimit), 100)
+	require.Equal(t, limitGCPercent(100, 300<<20, 20<<20, memoryLimit), 60)
+	require.Equal(t, limitGCPercent(100, 900<<20, 20<<20, memoryLimit), minGCPercent)
+}

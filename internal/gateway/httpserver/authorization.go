@@ -50,6 +50,7 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		return nil, refuseCaller(writer, err)
 	}
 	writer.tokenName, writer.caller = caller.TokenName, caller
+	writer.responses = s.batchResponses
 	if err := admitConnection(writer, request); err != nil {
 		return nil, err
 	}
@@ -135,7 +136,9 @@ func isReadAnswer(writer http.ResponseWriter, status int) bool {
 // loggedWriter logs a call when its answer begins, so that a stream is in the log while it is open.
 type loggedWriter struct {
 	http.ResponseWriter
-	log       *access.Log
+	log *access.Log
+	// responses is nil until the token has been accepted, before which no response is large.
+	responses *unsentResponses
 	request   *http.Request
 	start     time.Time
 	tokenName string
@@ -163,10 +166,22 @@ func (w *loggedWriter) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 }
 
-// Write checks the token between the parts of a large read, because the caller decides how long that takes.
-func (w *loggedWriter) Write(data []byte) (writtenSize int, err error) {
-	const partSize = 32 << 10
+// Write charges a large response of a stated size to responses. Those of unknown size have slots, and are written in parts.
+func (w *loggedWriter) Write(data []byte) (int, error) {
 	w.logCall(http.StatusOK)
+	if w.responses == nil || len(data) <= maxUnchargedResponseSize || w.Header().Get("Content-Length") == "" {
+		return w.writeParts(data)
+	}
+	if connection := listener.GetTCPConnection(w.request.Context()); connection != nil {
+		listener.LimitUnsentSize(connection, maxKernelUnsentSize)
+		defer listener.LimitUnsentSize(connection, 0)
+	}
+	return w.responses.writeBody(w, data, func() (int, error) { return w.writeParts(data) })
+}
+
+// writeParts checks the token between the parts of a large read, because the caller decides how long that takes.
+func (w *loggedWriter) writeParts(data []byte) (writtenSize int, err error) {
+	const partSize = 32 << 10
 	if !isReadAnswer(w, w.status) {
 		return w.ResponseWriter.Write(data)
 	}

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/textfile"
 	"mirova.example/viewsync/internal/support/wait"
@@ -24,6 +26,8 @@ import (
 const (
 	certificateReloadInterval = 2 * time.Second
 	certificateWarningPeriod  = 14 * 24 * time.Hour
+	// maxUnusedCertificatesSize bounds what anybody can append to a copy of a valid chain. Parsed, it takes 50 times as much.
+	maxUnusedCertificatesSize = 8 << 10
 )
 
 // certificateSource holds the gateway's TLS certificate, follows its files and reports its validity.
@@ -80,11 +84,34 @@ func (c *certificateSource) newTLSConfig() *tls.Config {
 	base.ClientAuth = tls.VerifyClientCertIfGiven
 	// Each new connection is verified against the current authorities.
 	base.SessionTicketsDisabled = true
-	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		current := base.Clone()
 		current.ClientCAs = c.clientAuthorities.GetPool()
+		finishHandshake := listener.LimitHandshake(hello.Conn)
+		current.VerifyConnection = func(state tls.ConnectionState) error {
+			verifiedSize, unusedSize := measureCertificates(&state)
+			if unusedSize > maxUnusedCertificatesSize {
+				return fmt.Errorf("the client's certificates outside its chain have %d bytes, expected at most %d", unusedSize, maxUnusedCertificatesSize)
+			}
+			finishHandshake(verifiedSize)
+			return nil
+		}
 		return current, nil
 	}}
+}
+
+// measureCertificates returns the sizes of the client's certificates that are in a verified chain, and of its others.
+func measureCertificates(state *tls.ConnectionState) (verifiedSize, unusedSize int) {
+	verified := slices.Concat(state.VerifiedChains...)
+	for _, certificate := range state.PeerCertificates {
+		if slices.ContainsFunc(verified, certificate.Equal) {
+			verifiedSize += len(certificate.Raw)
+			verified = slices.DeleteFunc(verified, certificate.Equal)
+		} else {
+			unusedSize += len(certificate.Raw)
+		}
+	}
+	return verifiedSize, unusedSize
 }
 
 func (c *certificateSource) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {

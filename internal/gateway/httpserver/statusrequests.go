@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/payment"
 )
 
@@ -33,9 +34,11 @@ func (s *Server) executeStatusRequestMessage(ctx context.Context, x *exchange) (
 	statuses := make([]transactionStatus, len(requests))
 	var lookups errgroup.Group
 	for index := range requests {
-		lookups.Go(func() (err error) {
-			statuses[index], err = s.lookUpStatus(ctx, x, &requests[index])
-			return err
+		lookups.Go(func() error {
+			return recovery.Call(ctx, func() (err error) {
+				statuses[index], err = s.lookUpStatus(ctx, x, &requests[index])
+				return err
+			})
 		})
 	}
 	if err := lookups.Wait(); err != nil {

@@ -7,6 +7,13 @@ import (
 	"time"
 )
 
+const (
+	// maxUnchargedResponseSize is part of the memory of each connection.
+	maxUnchargedResponseSize = 16 << 10
+	// maxKernelUnsentSize keeps the rest of an unread response out of the kernel, where no budget would count it.
+	maxKernelUnsentSize = 32 << 10
+)
+
 // unsentResponses bounds the memory of the responses that are being written. No response waits for another: beyond
 // maxSize, the oldest write is aborted, which closes its connection. Its caller then has an unknown outcome.
 type unsentResponses struct {
@@ -24,14 +31,21 @@ type unsentResponse struct {
 	size int
 }
 
-// writeResponse ignores write errors, which mean that the connection is closed.
-func (u *unsentResponses) writeResponse(writer http.ResponseWriter, status int, body []byte) {
-	element := u.addResponse(&unsentResponse{writer: writer, size: len(body)})
+// writeResponse ignores write errors, which mean that the connection is closed. writer is a *loggedWriter, which calls writeBody.
+func (*unsentResponses) writeResponse(writer http.ResponseWriter, status int, body []byte) {
 	writer.WriteHeader(status)
 	_, _ = writer.Write(body)
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.removeResponse(element)
+}
+
+// writeBody charges body while write runs, which sends it to writer.
+func (u *unsentResponses) writeBody(writer http.ResponseWriter, body []byte, write func() (int, error)) (int, error) {
+	element := u.addResponse(&unsentResponse{writer: writer, size: cap(body)})
+	defer func() {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.removeResponse(element)
+	}()
+	return write()
 }
 
 func (u *unsentResponses) addResponse(added *unsentResponse) *list.Element {

@@ -14,7 +14,7 @@ func TestOldestUnreadResponseIsAbortedBeyondTheBudget(t *testing.T) {
 	body := make([]byte, bodySize)
 	responses := &unsentResponses{maxSize: 2 * bodySize}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		responses.writeResponse(writer, http.StatusOK, body)
+		_, _ = responses.writeBody(writer, body, func() (int, error) { return writer.Write(body) })
 	}))
 	defer server.Close()
 	var unread []io.Reader

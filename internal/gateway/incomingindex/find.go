@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -62,8 +63,7 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 	// A read cannot be cancelled, so it may outlive this call. visitMutex keeps it from calling visit then.
 	var visitMutex sync.RWMutex
 	result := make(chan error, 1)
-	go func() {
-		defer x.lookupSlots.Release(1)
+	readRecords := func() error {
 		var openError atomic.Pointer[error]
 		_, err := store.FindSelected(keys, func(index int, value []byte) (isSelected, isLast bool) {
 			settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
@@ -81,7 +81,11 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 		if failure := openError.Load(); failure != nil {
 			err = *failure
 		}
-		result <- err
+		return err
+	}
+	go func() {
+		defer x.lookupSlots.Release(1)
+		result <- recovery.Call(ctx, readRecords)
 	}()
 	select {
 	case err := <-result:

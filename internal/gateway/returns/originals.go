@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/payment"
 )
 
@@ -156,7 +157,9 @@ func (e *execution) readOriginals(ctx context.Context, positions []api.Position,
 		var expired sequenceRange
 		for sequence, indexes := range indexesByBlock {
 			group.Go(func() error {
-				return e.readBlockOriginals(ctx, sequence, cutoff, &expired, indexes, positions, originals)
+				return recovery.Call(ctx, func() error {
+					return e.readBlockOriginals(ctx, sequence, cutoff, &expired, indexes, positions, originals)
+				})
 			})
 		}
 		return group.Wait()

@@ -13,6 +13,10 @@ import (
 	"math/big"
 )
 
+// maxCertificatesSize is ten times the size of the certificate of NewTLSConfig. A parsed certificate can take 50 times its
+// size, and is held while the remote end has not yet proved its key.
+const maxCertificatesSize = 2 << 10
+
 // NewTLSConfig returns a TLS 1.3 configuration for either end. The remote end must offer one of the ALPN
 // names protocolNames, of which earlier ones are preferred, and prove that it holds some Ed25519 key.
 // The caller must compare Connection.RemoteKey with the keys that it trusts.
@@ -36,9 +40,20 @@ func NewTLSConfig(key ed25519.PrivateKey, protocolNames []string) (*tls.Config, 
 			if state.NegotiatedProtocol == "" || getRemoteKey(state) == nil {
 				return errors.New("remote end offered no ALPN name or no Ed25519 key")
 			}
-			return nil
+			return checkCertificatesSize(state.PeerCertificates)
 		},
 	}, nil
+}
+
+func checkCertificatesSize(certificates []*x509.Certificate) error {
+	size := 0
+	for _, certificate := range certificates {
+		size += len(certificate.Raw)
+	}
+	if size > maxCertificatesSize {
+		return fmt.Errorf("the certificates of the remote end have %d bytes, expected at most %d", size, maxCertificatesSize)
+	}
+	return nil
 }
 
 // getRemoteKey returns nil unless the remote end presented an Ed25519 certificate.

@@ -24,6 +24,10 @@ const (
 	gatewayMemoryDivisor  = 4
 	connectionSize        = 64 << 10
 	minGatewayConnections = 16
+	// Client handshakes may take 1/handshakeMemoryDivisor of the memory. A crafted one takes handshakeSize.
+	handshakeMemoryDivisor = 8
+	handshakeSize          = 512 << 10
+	minClientHandshakes    = 64
 )
 
 // Limits divides the open-file limit of a process, so that no use can take the descriptors of another.
@@ -38,8 +42,8 @@ type Limits struct {
 	ClientConnections  int
 }
 
-// getMemoryLimit returns the lowest of GOMEMLIMIT, the limit of the cgroup and the size of the machine's memory.
-var getMemoryLimit = sync.OnceValue(func() uint64 {
+// GetMemoryLimit returns the lowest of GOMEMLIMIT, the limit of the cgroup and the size of the machine's memory.
+var GetMemoryLimit = sync.OnceValue(func() uint64 {
 	lowest := uint64(debug.SetMemoryLimit(-1))
 	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
 		if limit, err := provider(); err == nil {
@@ -52,7 +56,7 @@ var getMemoryLimit = sync.OnceValue(func() uint64 {
 // GetLimits returns the Limits of this process for the active members of the latest of epochs. They exceed the
 // open-file limit only if CheckFileLimit fails.
 func GetLimits(epochs *protocol.Epochs) Limits {
-	return divideResources(getOpenFileLimit(), getMemoryLimit(), len(epochs.Latest().ListActive()))
+	return divideResources(getOpenFileLimit(), GetMemoryLimit(), len(epochs.Latest().ListActive()))
 }
 
 // CheckFileLimit returns an error if the open-file limit is too low for the active members of the latest of epochs.
@@ -77,7 +81,7 @@ func divideResources(fileLimit int, memoryLimit uint64, memberCount int) Limits 
 		ForwardConnections: min(shared/16, 4096),
 		OutboxFiles:        min(shared/8, 1000),
 		PeerHandshakes:     min(shared/8, 8*memberCount),
-		ClientHandshakes:   min(shared/16, 1024),
+		ClientHandshakes:   min(shared/16, 1024, max(int(memoryLimit/handshakeMemoryDivisor/handshakeSize), minClientHandshakes)),
 		ClientConnections:  min(3*shared/8, max(min(max(shared/8, shared-ampleSharedFiles), 16384), 64*memberCount)),
 	}
 	remaining := shared - limits.AdminConnections - limits.ForwardConnections - limits.OutboxFiles - limits.PeerHandshakes - limits.ClientHandshakes - limits.ClientConnections

@@ -42,7 +42,8 @@ const (
 // refusals. See journal/gateway-overload.md.
 type Queueing struct {
 	net.Listener
-	pool *Pool
+	pool       *Pool
+	inputPools *inputPools
 	// released signals that a connection has closed.
 	released      chan struct{}
 	isClosed      atomic.Bool
@@ -54,7 +55,7 @@ type Queueing struct {
 
 // NewQueueing returns a listener that holds at most getLimit() connections of inner, which is a TCP listener.
 func NewQueueing(inner net.Listener, getLimit func() int) *Queueing {
-	return &Queueing{Listener: inner, pool: NewPool(getLimit), released: make(chan struct{}, 1)}
+	return &Queueing{Listener: inner, pool: NewPool(getLimit), inputPools: newInputPools(getLimit), released: make(chan struct{}, 1)}
 }
 
 // GetLimit returns the current limit.
@@ -77,6 +78,8 @@ func (l *Queueing) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	connection := &queuedConnection{pooledConnection: pooledConnection{Conn: accepted}, listener: l}
+	connection.input.pools = l.inputPools
+	connection.input.connection = connection
 	for !l.isClosed.Load() {
 		if connection.entry = l.pool.tryAdd(connection, l.approveEviction); connection.entry != nil {
 			return connection, nil
@@ -108,6 +111,7 @@ func (l *Queueing) approveEviction(entry *Entry) bool {
 type queuedConnection struct {
 	pooledConnection
 	listener *Queueing
+	input    inputMeter
 	// readSize is the number of bytes read, and lastRead the latest call of Read, or nil.
 	readSize atomic.Uint64
 	lastRead atomic.Pointer[readCall]
@@ -122,9 +126,18 @@ type readCall struct {
 }
 
 func (c *queuedConnection) Read(buffer []byte) (int, error) {
+	// The poller bounds the input of a socket that it has detached.
+	if socket, isSocket := c.Conn.(interface{ IsDetached() bool }); isSocket && socket.IsDetached() {
+		return c.Conn.Read(buffer)
+	}
+	allowedSize, err := c.input.prepareRead(len(buffer))
+	if err != nil {
+		return 0, err
+	}
 	c.lastRead.Store(&readCall{c.readSize.Load(), time.Now()})
-	count, err := c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer[:allowedSize])
 	c.readSize.Add(uint64(count))
+	c.input.addPending(count)
 	return count, err
 }
 
@@ -138,6 +151,7 @@ func (c *queuedConnection) isSilent() bool {
 
 func (c *queuedConnection) Close() error {
 	l, err := c.listener, c.pooledConnection.Close()
+	c.input.update(func() { c.input.isClosed = true })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if c.admission != nil {
@@ -163,6 +177,7 @@ func Admit(ctx context.Context) Admission {
 	}
 	if c.admission == nil {
 		c.entry.addProtection(1)
+		c.input.admit()
 		c.admission = new(l.selectAdmission())
 		if l.admissionCounts[*c.admission]++; *c.admission != Persistent {
 			l.overflowCount.Add(1)

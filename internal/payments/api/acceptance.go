@@ -100,7 +100,7 @@ func (d *Decision) Parse() (decision payment.Decision, err error) {
 
 // Decisions is the body of a request to DecisionsPath. Its response is a BatchOutcome.
 type Decisions struct {
-	Decisions []Decision `json:"decisions"`
+	Decisions DecisionList `json:"decisions"`
 }
 
 // NewDecisionsRequest returns the request that submits valid decisions.

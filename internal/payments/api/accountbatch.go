@@ -22,7 +22,7 @@ const (
 
 // AccountBatch lists the IDs of accounts to open.
 type AccountBatch struct {
-	Accounts []string `json:"accounts"`
+	Accounts AccountList `json:"accounts"`
 }
 
 // Opening is the outcome for one account of an AccountBatch.

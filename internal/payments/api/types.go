@@ -8,7 +8,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -140,23 +139,10 @@ type PaymentList []Payment
 
 // UnmarshalJSONFrom stops at the limit, so that a small body cannot allocate a large list.
 func (l *PaymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	token, err := decoder.ReadToken()
-	if err != nil {
-		return err
+	err := decodeList(decoder, (*[]Payment)(l), MaxBatchPayments)
+	if len(*l) > MaxBatchPayments {
+		return ErrBatchTooLarge
 	}
-	if token.Kind() != jsontext.KindBeginArray {
-		return errors.New("expected an array")
-	}
-	for decoder.PeekKind() != jsontext.KindEndArray {
-		if len(*l) == MaxBatchPayments {
-			return ErrBatchTooLarge
-		}
-		*l = append(*l, Payment{})
-		if err := json.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err != nil {
-			return err
-		}
-	}
-	_, err = decoder.ReadToken()
 	return err
 }
 

@@ -3,6 +3,8 @@ package statement
 import (
 	"context"
 	"time"
+
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 const (
@@ -32,14 +34,15 @@ func (x Index) accessFiles(ctx context.Context, access func()) (isComplete bool)
 		<-completed
 		x.writer.stalledCount.Add(-1)
 	})
+	var failure error
 	go func() {
-		access()
+		failure = recovery.Run(ctx, access)
 		timer.Stop()
 		close(completed)
 	}()
 	select {
 	case <-completed:
-		return true
+		return failure == nil
 	case <-stalled:
 	case <-ctx.Done():
 	}

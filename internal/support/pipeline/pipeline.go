@@ -4,6 +4,8 @@ package pipeline
 import (
 	"context"
 	"sync"
+
+	"mirova.example/viewsync/internal/support/recovery"
 )
 
 // Run calls produce on a new goroutine, and consume on the caller's with each value that produce
@@ -19,19 +21,20 @@ func Run[T any](ctx context.Context, queueLength int, produce func(ctx context.C
 	var produceErr, consumeErr error
 	go func() {
 		defer close(queue)
-		produceErr = produce(ctx, func(value T) error {
+		emit := func(value T) error {
 			if ctx.Err() == nil {
 				queue <- value
 				return nil
 			}
 			return context.Cause(ctx)
-		})
+		}
+		produceErr = recovery.CallIfEnabled(ctx, func() error { return produce(ctx, emit) })
 	}()
 	for value := range queue {
 		if consumeErr != nil {
 			continue // The producer may be blocked in emit.
 		}
-		if consumeErr = consume(value); consumeErr != nil {
+		if consumeErr = recovery.CallIfEnabled(ctx, func() error { return consume(value) }); consumeErr != nil {
 			cancel()
 		}
 	}
@@ -61,7 +64,11 @@ func Map[In, Out any](
 			}
 			future := make(chan result, 1)
 			converters.Go(func() {
-				value, err := convert(input)
+				var value Out
+				err := recovery.CallIfEnabled(ctx, func() (err error) {
+					value, err = convert(input)
+					return err
+				})
 				future <- result{value, err}
 			})
 			return emit(future)

@@ -36,6 +36,15 @@ func Call(ctx context.Context, call func() error) (err error) {
 	return call()
 }
 
+// CallIfEnabled is Call under a context from WithLogger, and otherwise lets a panic end the process. It is for code that
+// replicas and commands use too.
+func CallIfEnabled(ctx context.Context, call func() error) error {
+	if ctx.Value(loggerKey{}) == nil {
+		return call()
+	}
+	return Call(ctx, call)
+}
+
 // Run is Call for a task without a result.
 func Run(ctx context.Context, task func()) error {
 	return Call(ctx, func() error {

@@ -59,10 +59,13 @@ func (c *connection) handleInput(reader *requestReader, hasPeerClosed bool, now 
 		c.close()
 		return
 	}
+	isBufferFull := len(input) == len(reader.buffer)
+	input = trimLineBreaks(input)
 	result := resultUnsupported
 	switch {
-	case len(c.socket.unsent) > 0 || len(input) == len(reader.buffer):
+	case len(c.socket.unsent) > 0 || isBufferFull:
 	case len(input) == 0:
+		c.input = nil
 		return
 	case !c.hasRequest:
 		result = reader.parseRequest(c, input, now)
@@ -84,6 +87,9 @@ func (c *connection) handleInput(reader *requestReader, hasPeerClosed bool, now 
 	}
 }
 
+// trimLineBreaks removes the empty lines that some callers send after a body. See RFC 9112, section 2.2.
+func trimLineBreaks(input []byte) []byte { return bytes.TrimLeft(input, "\r\n") }
+
 // readAvailable returns c.input and all further input, or as much as buffer holds.
 func (c *connection) readAvailable(buffer []byte) ([]byte, error) {
 	size := copy(buffer, c.input)
@@ -91,6 +97,9 @@ func (c *connection) readAvailable(buffer []byte) ([]byte, error) {
 	for size < len(buffer) {
 		readSize, err := c.stream.Read(buffer[size:])
 		size += readSize
+		if readSize > 0 {
+			c.socket.undeliveredSize = 0
+		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"mirova.example/viewsync/internal/network/listener"
 )
 
 // A connection is adopted after its first request for Config.Path, and once it has returned, after readoptionThreshold
@@ -27,9 +29,24 @@ type history struct {
 type returnedConnection struct {
 	net.Conn
 	input []byte
+	// hasBegun is true once Read has returned the start of a request.
+	hasBegun bool
 }
 
+// Read skips line breaks before the first request. The http.Server does that only after a request that it has read itself.
 func (c *returnedConnection) Read(buffer []byte) (int, error) {
+	for !c.hasBegun && len(buffer) > 0 {
+		size, err := c.readInput(buffer)
+		size = copy(buffer, trimLineBreaks(buffer[:size]))
+		c.hasBegun = size > 0
+		if c.hasBegun || err != nil {
+			return size, err
+		}
+	}
+	return c.readInput(buffer)
+}
+
+func (c *returnedConnection) readInput(buffer []byte) (int, error) {
 	if len(c.input) == 0 {
 		return c.Conn.Read(buffer)
 	}
@@ -98,7 +115,7 @@ func (p *Poller) Adopt(writer http.ResponseWriter, request *http.Request, isElig
 	}
 	adopted.mutex.Lock()
 	defer adopted.mutex.Unlock()
-	if len(adopted.input) <= p.config.MaxBodySize && adopted.socket.detach() == nil {
+	if len(adopted.input) <= p.config.MaxBodySize && !listener.HasLargeInput(request.Context()) && adopted.socket.detach() == nil {
 		p.watchConnection(adopted)
 	}
 	if !adopted.isWatched {

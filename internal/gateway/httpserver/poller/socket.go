@@ -10,6 +10,11 @@ import (
 	"time"
 )
 
+// maxUndeliveredSize exceeds a TLS record. crypto/tls would buffer 256 KiB of a handshake message that follows the handshake.
+const maxUndeliveredSize = 24 << 10
+
+var errNoRequest = errors.New("the caller sends TLS records without application data")
+
 // socket is a TCP connection that can be detached from the runtime's network poller, which wakes a thread for each
 // packet. A detached socket never blocks, and only the holder of its connection's mutex may use it.
 type socket struct {
@@ -22,6 +27,8 @@ type socket struct {
 	descriptor int
 	// mayHaveInput saves the system call that would only report an empty receive buffer.
 	mayHaveInput bool
+	// undeliveredSize counts the bytes of the detached socket since the layers above it last returned input.
+	undeliveredSize int
 	// unsent is the output that the kernel has not accepted from the detached socket.
 	unsent []byte
 }
@@ -55,6 +62,9 @@ func (s *socket) GetTCP() *net.TCPConn {
 	return s.Conn.(*net.TCPConn)
 }
 
+// IsDetached may be called wherever Read may.
+func (s *socket) IsDetached() bool { return s.descriptor >= 0 }
+
 // Read reports missing input of a detached socket as a timeout, after which crypto/tls can continue to read.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.descriptor < 0 {
@@ -63,7 +73,11 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.mayHaveInput {
 		return 0, os.ErrDeadlineExceeded
 	}
+	if s.undeliveredSize > maxUndeliveredSize {
+		return 0, errNoRequest
+	}
 	size, err := readDescriptor(s.descriptor, buffer)
+	s.undeliveredSize += size
 	s.mayHaveInput = size == len(buffer)
 	switch {
 	case errors.Is(err, syscall.EAGAIN):
