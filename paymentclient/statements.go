@@ -76,8 +76,8 @@ func (c *Client) ResumeStatement(ctx context.Context, output io.Writer, date pay
 
 // fetchStatement makes one attempt at the rest of download.
 func (c *Client) fetchStatement(ctx context.Context, download *statementDownload) error {
-	// A statement has no timeout, so a request that has one selects the gateway.
-	if err := c.sendRequest(ctx, api.NewReadinessRequest()); err != nil {
+	// A statement has no timeout, so a request that has one selects the gateway. Like a statement, it needs no paying gateway.
+	if _, err := c.GetCurrentDay(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

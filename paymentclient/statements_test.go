@@ -20,7 +20,11 @@ func TestSilentStatementIsResumedWithinTheResumeTimeout(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/readyz" {
-			writer.WriteHeader(http.StatusNoContent)
+			writer.WriteHeader(http.StatusServiceUnavailable) // A statement needs no gateway that can pay.
+			return
+		}
+		if request.URL.Path == api.CurrentDayPath {
+			fmt.Fprint(writer, `{"date": "2027-01-08", "first_sequence": 1, "close_time": "2027-01-09T00:00:00Z", "protocol_version": 6}`)
 			return
 		}
 		if request.URL.Query().Get("cursor") == "01" {

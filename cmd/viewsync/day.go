@@ -13,6 +13,7 @@ import (
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/csvfile"
 	"mirova.example/viewsync/internal/payments/dayreport"
+	"mirova.example/viewsync/internal/payments/paymentconfig"
 	"mirova.example/viewsync/payment"
 	"mirova.example/viewsync/paymentclient"
 )
@@ -52,18 +53,28 @@ func newDayGetCommand() *cobra.Command {
 }
 
 func newDayVerifyCommand() *cobra.Command {
-	var clusterPath string
+	var clusterPath, newerPath string
 	command := &cobra.Command{
 		Use: "verify FILE", Short: "Check a day's report offline, and print its positions as CSV", Args: cobra.ExactArgs(1),
 		Long: `Check a day's report against the cluster's genesis file, and print its positions as CSV. Each member has
-a row for the counterparty "all", with its balances, and one for each member with which it has turnover.`,
+a row for the counterparty "all", with its balances, and one for each member with which it has turnover.
+
+If a signer's key has been retired, the exit code is 3. Fetch the day's report again then. If that lacks the
+turnover, pass it as --newer, which proves the saved report.`,
 		Example: "  viewsync day verify --cluster cluster/cluster.toml day.json > positions.csv",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, err := config.LoadCluster(clusterPath)
 			if err != nil {
 				return err
 			}
-			report, err := verifyDayFile(cluster, arguments[0])
+			report, day, err := verifyDayFile(cluster, cmp.Or(newerPath, arguments[0]))
+			if err != nil {
+				return err
+			}
+			positions := &report.Day
+			if newerPath != "" {
+				positions, err = verifySavedDay(cluster, arguments[0], day)
+			}
 			if err != nil {
 				return err
 			}
@@ -72,27 +83,57 @@ a row for the counterparty "all", with its balances, and one for each member wit
 			if latestEpoch := cluster.GetEpochs().Latest().Epoch; latestEpoch > report.Epoch {
 				printEpochWarning(command.ErrOrStderr(), "report", report.Epoch, latestEpoch)
 			}
-			return writePositions(command.OutOrStdout(), &report.Day)
+			return writePositions(command.OutOrStdout(), positions)
 		},
 	}
 	addClusterFileFlag(command, &clusterPath)
+	command.Flags().StringVar(&newerPath, "newer", "", "a later report of the same day, whose signers prove FILE after its own have retired their keys")
 	return command
 }
 
-func verifyDayFile(cluster *config.Cluster, path string) (*dayreport.Report, error) {
+func readDayFile(cluster *config.Cluster, path string) (*dayreport.Report, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	report, err := paymentclient.ReadClusterDayReport(cluster, file)
-	if err == nil {
-		_, err = paymentclient.VerifyDayReport(cluster, report)
-	}
 	if err != nil {
-		return nil, addRetiredSignersExitCode(fmt.Errorf("%s is invalid: %w", path, err))
+		return nil, fmt.Errorf("%s is invalid: %w", path, err)
 	}
 	return report, nil
+}
+
+func verifyDayFile(cluster *config.Cluster, path string) (*dayreport.Report, *payment.Day, error) {
+	report, err := readDayFile(cluster, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	day, err := paymentclient.VerifyDayReport(cluster, report)
+	if err != nil {
+		return nil, nil, addRetiredSignersExitCode(fmt.Errorf("%s is invalid: %w", path, err))
+	}
+	return report, day, nil
+}
+
+// verifySavedDay returns the day in the report at path if it has the digest of proven, which covers the turnover.
+func verifySavedDay(cluster *config.Cluster, path string, proven *payment.Day) (*dayreport.Day, error) {
+	report, err := readDayFile(cluster, path)
+	if err != nil {
+		return nil, err
+	}
+	currency, err := paymentconfig.GetCurrency(cluster)
+	if err != nil {
+		return nil, err
+	}
+	day, _, err := report.Verify(cluster.GetEpochs(), currency)
+	if err != nil {
+		return nil, fmt.Errorf("%s is invalid: %w", path, err)
+	}
+	if day.GetDigest() != proven.GetDigest() {
+		return nil, fmt.Errorf("%s, a report of %s, differs from the report of %s in --newer", path, day.Date, proven.Date)
+	}
+	return &report.Day, nil
 }
 
 func writePositions(output io.Writer, day *dayreport.Day) error {

@@ -125,7 +125,10 @@ func writeEvidenceFile(t *testing.T, epochs *protocol.Epochs, key ed25519.Privat
 
 // writeDayReportFile signs an empty day as members 0 and 1 of the latest of epochs.
 func writeDayReportFile(t *testing.T, epochs *protocol.Epochs, keys []ed25519.PrivateKey) (path string) {
-	day := &payment.Day{Date: 1, IsClosed: true}
+	return writeReportOfDay(t, epochs, keys, &payment.Day{Date: 1, IsClosed: true})
+}
+
+func writeReportOfDay(t *testing.T, epochs *protocol.Epochs, keys []ed25519.PrivateKey, day *payment.Day) (path string) {
 	attestation := &query.Attestation{Proofs: epochs.ListProofs(0), Entry: query.Entry{
 		Instruction: payment.AppendReadDay(nil, day.Date), Result: payment.AppendResult(nil, payment.Result{Digest: day.GetDigest()}),
 	}}

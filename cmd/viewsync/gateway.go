@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +17,7 @@ import (
 
 func newGatewayCommand() *cobra.Command {
 	var path, adminAddress, peerAddress string
+	var log logFlags
 	command := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run the member's HTTP API without its replica",
@@ -31,7 +31,11 @@ Of the directory's secrets, the gateway reads only gateway.key, its tokens and t
 			if err := server.CheckStartTime(); err != nil {
 				return err
 			}
-			logQueue := startServiceLog(command, slog.NewTextHandler(command.ErrOrStderr(), nil))
+			logHandler, err := log.newHandler(command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			logQueue := startServiceLog(command, logHandler)
 			defer logQueue.Close()
 			server.TuneGarbageCollector()
 			for {
@@ -45,6 +49,7 @@ Of the directory's secrets, the gateway reads only gateway.key, its tokens and t
 	}
 	addDirectoryFlag(command, &path, "the directory of the member's replica, or that of a participant")
 	addPeerFlag(command, &peerAddress)
+	log.addFlags(command)
 	command.Flags().StringVar(&adminAddress, "admin-address", "", "HOST:PORT that serves /livez, /readyz, /metrics and /v1/status without a token")
 	return command
 }

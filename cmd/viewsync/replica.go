@@ -32,7 +32,8 @@ func markPermanentFailure(err error) error {
 }
 
 func newReplicaCommand() *cobra.Command {
-	var path, logFormat, logLevel, peerAddress string
+	var path, peerAddress string
+	var log logFlags
 	var options server.Options
 	command := &cobra.Command{
 		Use:   "replica",
@@ -45,7 +46,7 @@ for the cluster's protocol version, if the member has been removed, or if a key 
   viewsync replica --dir /var/lib/viewsync --log-format json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			logHandler, err := newLogHandler(command.ErrOrStderr(), logFormat, logLevel)
+			logHandler, err := log.newHandler(command.ErrOrStderr())
 			if err != nil {
 				return err
 			}
@@ -68,26 +69,33 @@ for the cluster's protocol version, if the member has been removed, or if a key 
 	addDirectoryFlag(command, &path, "replica directory")
 	flags := command.Flags()
 	addPeerFlag(command, &peerAddress)
-	flags.StringVar(&logFormat, "log-format", "text", "text or json")
-	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	log.addFlags(command)
 	addVersionLimitFlag(command, &options.VersionLimit)
 	flags.BoolVar(&options.EnableProfiling, "pprof", false, "serve /debug/pprof/ on the admin address")
 	return command
 }
 
-func newLogHandler(output io.Writer, format, levelName string) (slog.Handler, error) {
+// logFlags are the flags of every command that runs as a service.
+type logFlags struct{ format, levelName string }
+
+func (f *logFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.format, "log-format", "text", "text or json")
+	command.Flags().StringVar(&f.levelName, "log-level", "info", "debug, info, warn or error")
+}
+
+func (f *logFlags) newHandler(output io.Writer) (slog.Handler, error) {
 	var level slog.Level
-	if level.UnmarshalText([]byte(levelName)) != nil {
-		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	if level.UnmarshalText([]byte(f.levelName)) != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", f.levelName)
 	}
 	options := &slog.HandlerOptions{Level: level}
-	switch format {
+	switch f.format {
 	case "text":
 		return slog.NewTextHandler(output, options), nil
 	case "json":
 		return slog.NewJSONHandler(output, options), nil
 	}
-	return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+	return nil, fmt.Errorf("--log-format is %q, expected text or json", f.format)
 }
 
 func runReplica(ctx context.Context, directory *config.Directory, options server.Options) error {

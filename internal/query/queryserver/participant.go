@@ -106,14 +106,15 @@ func (s *scanner) findLinkedBlock(ctx context.Context, member protocol.MemberID,
 	case first == last:
 		return 0, nil
 	}
+	startTime := time.Now()
 	for skippedCount, retryCount := 0, 0; newest > last; {
 		part, err := s.readParticipantBlock(ctx, member, newest)
 		switch {
-		case err == nil && skippedCount < maxSkippedBlocks:
+		case err == nil && skippedCount < maxSkippedBlocks && time.Since(startTime) < maxPageTime:
 			newest = part.previousSequence
 			skippedCount++
 		case err == nil:
-			return 0, fmt.Errorf("participant %d has more than %d blocks after block %d", member, maxSkippedBlocks, last)
+			return 0, fmt.Errorf("participant %d has too many blocks after block %d; the search ended after %d", member, last, skippedCount)
 		case newest <= logged || retryCount == unloggedRetryCount || wait.Sleep(ctx, unloggedRetryInterval) != nil:
 			return 0, err
 		default:

@@ -28,20 +28,23 @@ const participantBytesPerSecond = 8 << 20
 // have workers of their own, so that any number of them delays no member with a replica.
 type workerPool struct {
 	source                      Source
-	workers, participantWorkers *semaphore.Weighted
+	workers, participantWorkers *fairQueue
 
 	mutex  sync.Mutex
 	shares map[protocol.MemberID]*memberShare
 }
 
 type memberShare struct {
-	budget           *rate.Limiter
-	running, workers *semaphore.Weighted
+	budget  *rate.Limiter
+	running *semaphore.Weighted
+	workers *fairQueue
+	// finish is that of fairQueue.runTask. The holder of running owns it.
+	finish time.Duration
 }
 
-func newWorkerPool(source Source, workerCount int64) *workerPool {
+func newWorkerPool(source Source, workerCount int) *workerPool {
 	return &workerPool{
-		source: source, workers: semaphore.NewWeighted(workerCount), participantWorkers: semaphore.NewWeighted(workerCount),
+		source: source, workers: &fairQueue{idleCount: workerCount}, participantWorkers: &fairQueue{idleCount: workerCount},
 		shares: map[protocol.MemberID]*memberShare{},
 	}
 }
@@ -52,9 +55,9 @@ func (p *workerPool) getShare(member protocol.MemberID, isParticipant bool) *mem
 	switch {
 	case p.shares[member] != nil:
 	case isParticipant:
-		p.shares[member] = &memberShare{rate.NewLimiter(participantBytesPerSecond, participantBytesPerSecond), semaphore.NewWeighted(1), p.participantWorkers}
+		p.shares[member] = &memberShare{budget: rate.NewLimiter(participantBytesPerSecond, participantBytesPerSecond), running: semaphore.NewWeighted(1), workers: p.participantWorkers}
 	default:
-		p.shares[member] = &memberShare{rate.NewLimiter(memberBytesPerSecond, memberBurstBytes), semaphore.NewWeighted(1), p.workers}
+		p.shares[member] = &memberShare{budget: rate.NewLimiter(memberBytesPerSecond, memberBurstBytes), running: semaphore.NewWeighted(1), workers: p.workers}
 	}
 	return p.shares[member]
 }
@@ -64,14 +67,16 @@ func (share *memberShare) runQuery(ctx context.Context, scan *scanner, answer fu
 	if err := share.budget.WaitN(ctx, queryCost); err != nil {
 		return nil, err
 	}
-	for _, limit := range []*semaphore.Weighted{share.running, share.workers} {
-		if err := limit.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer limit.Release(1)
+	if err := share.running.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	response, err := answer()
+	defer share.running.Release(1)
+	var response []byte
+	var answerErr error
+	if err := share.workers.runTask(ctx, &share.finish, func() { response, answerErr = answer() }); err != nil {
+		return nil, err
+	}
 	// The debt delays the member's next query, even on another connection.
 	share.budget.ReserveN(time.Now(), min(scan.bytesRead, share.budget.Burst()))
-	return response, err
+	return response, answerErr
 }

@@ -119,6 +119,7 @@ type expectation struct {
 func (e expectation) isMetBy(encoded []byte) bool {
 	actual, err := payment.DecodeResult(encoded)
 	actual.IsUnfenced = false
+	actual.Links = [2]payment.Link{}
 	switch {
 	case err != nil:
 		return false

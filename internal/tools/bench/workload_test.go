@@ -93,3 +93,10 @@ func BenchmarkGenerateRequest(b *testing.B) {
 		require.NoError(b, err)
 	}
 }
+
+func TestLinksOfParticipantsAreNoWrongAnswer(t *testing.T) {
+	result := payment.AppendResult(nil, payment.Result{CreditorMember: 4, Links: [2]payment.Link{7}})
+	if !(expectation{creditorMember: 4}).isMetBy(result) || (expectation{creditorMember: 5}).isMetBy(result) {
+		t.Error("a linked result does not meet exactly the expectation of its creditor member")
+	}
+}

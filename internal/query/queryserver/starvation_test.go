@@ -1,0 +1,58 @@
+package queryserver
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func TestCheapQueriesPassThoseOfManyExpensiveParticipants(t *testing.T) {
+	const faultyCount, expensiveTime, cheapTime = 60, 250 * time.Millisecond, 100 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		pool := newWorkerPool(nil, logWorkerCount)
+		runQuery := func(ctx context.Context, member protocol.MemberID, duration time.Duration) error {
+			_, err := pool.getShare(member, true).runQuery(ctx, &scanner{}, func() ([]byte, error) {
+				time.Sleep(duration)
+				return nil, nil
+			})
+			return err
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var faulty sync.WaitGroup
+		for member := range protocol.MemberID(faultyCount) {
+			faulty.Go(func() {
+				for ctx.Err() == nil {
+					_ = runQuery(ctx, member, expensiveTime+time.Duration(member)*time.Millisecond) // It fails only when ctx ends.
+				}
+			})
+		}
+		time.Sleep(20 * time.Second)
+		for range 20 {
+			start := time.Now()
+			require.NoError(t, runQuery(ctx, faultyCount, cheapTime))
+			if elapsed := time.Since(start); elapsed > 2*expensiveTime {
+				t.Errorf("a cheap query took %v, expected at most %v", elapsed, 2*expensiveTime)
+			}
+		}
+		cancel()
+		faulty.Wait()
+		require.NoError(t, runQuery(t.Context(), faultyCount, cheapTime))
+	})
+}
+
+func TestSearchForAParticipantsEarlierBlockEndsInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFixture(t, 100*time.Millisecond)
+		start := time.Now()
+		request := &query.Request{Kind: query.KindLinkedHistory, First: 1, Last: 2}
+		_, err := f.handlers[0].HandleQuery(t.Context(), getClientKey(sparseMember), protocol.Encode(request))
+		require.ErrorContains(t, err, "too many blocks")
+		require.Equal(t, time.Since(start) < 2*maxPageTime, true)
+	})
+}
