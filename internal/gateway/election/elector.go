@@ -113,6 +113,7 @@ type ownTerm struct {
 	*dispatch.Term
 	// credential is announcement.credential.
 	credential string
+	deferred   deferredRequests
 }
 
 // New returns an elector and registers its metrics.

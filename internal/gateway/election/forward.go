@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -51,6 +52,8 @@ type StandbyRequest struct {
 	term    *ownTerm
 	writer  http.ResponseWriter
 	request *http.Request
+	// deferral is nil unless the response may be deferred.
+	deferral *deferral
 }
 
 // AuthenticateStandby returns nil, after writing a refusal, unless request has the code of this gateway's current term.
@@ -104,6 +107,14 @@ func (r *StandbyRequest) VerifyBody(body []byte) error {
 	return nil
 }
 
+func (r *StandbyRequest) readVerifiedBody() ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(r.request.Body, maxForwardedSize))
+	if err != nil {
+		return nil, err
+	}
+	return body, r.VerifyBody(body)
+}
+
 // CheckCaller returns ErrRevocationsDiffer if the caller's token may have been revoked at this gateway.
 func (r *StandbyRequest) CheckCaller(context.Context) error {
 	digest, _ := hex.DecodeString(r.request.Header.Get(revocationsHeader)) // A malformed digest equals none.
@@ -127,6 +138,10 @@ func (r *StandbyRequest) RequestRepeat(failure error) (isWritten bool) {
 
 // WriteResponse authenticates and sends response.
 func (r *StandbyRequest) WriteResponse(response *Response) {
+	if r.deferral != nil && r.deferral.isDeferred {
+		r.term.deferred.addResponse(r.deferral.ticket, response)
+		return
+	}
 	maps.Copy(r.writer.Header(), response.Header)
 	r.writer.Header().Set(authenticatorHeader, computeResponseCode(r.term.credential, r.request, response))
 	r.writer.WriteHeader(response.Status)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -33,8 +34,9 @@ type Peer struct {
 	announcement
 	generation uint64
 	transport  *http.Transport
-	// requestSlots leaves one connection of transport to probes.
+	// requestSlots leaves one connection of transport to probes, and one to the poll for deferred responses.
 	requestSlots *semaphore.Weighted
+	deferred     deferredWaits
 	// lifetime ends, and sinceFailure starts, when this gateway abandons the peer.
 	lifetime     context.Context
 	end          context.CancelCauseFunc
@@ -74,6 +76,8 @@ type Request struct {
 	Isolation dispatch.Isolation
 	// CheckCaller, unless it is nil, checks the caller's token against the revocations that the payer will compare with its own.
 	CheckCaller func(context.Context) error
+	// OnDeferral, unless it is nil, is called when the request begins to wait for a payee.
+	OnDeferral func()
 }
 
 // Response is the payer's response. It is complete, because nothing of it may be relayed before its code is verified.
@@ -85,9 +89,10 @@ type Response struct {
 
 func newPeer(ctx context.Context, generation uint64, tlsConfig *tls.Config, connectionLimit int) *Peer {
 	p := &Peer{generation: generation, requestSlots: semaphore.NewWeighted(int64(connectionLimit - 1)), transport: &http.Transport{
-		TLSClientConfig: tlsConfig.Clone(), MaxConnsPerHost: connectionLimit, MaxIdleConnsPerHost: connectionLimit,
+		TLSClientConfig: tlsConfig.Clone(), MaxConnsPerHost: connectionLimit + 1, MaxIdleConnsPerHost: connectionLimit + 1,
 		IdleConnTimeout: api.IdleConnectionTimeout, DisableCompression: true,
 	}}
+	p.deferred = deferredWaits{standbyID: rand.Uint64(), receivers: map[uint64]chan *Response{}}
 	p.lifetime, p.end = context.WithCancelCause(ctx)
 	return p
 }
@@ -119,12 +124,35 @@ func (p *Peer) Forward(ctx context.Context, request *Request) (*Response, error)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.lifetime, cancel)()
-	response, err := p.sendForwarded(ctx, request, header)
+	response, err := p.waitForResponse(ctx, request, header)
 	if err != nil {
 		return nil, fmt.Errorf("the paying gateway at %s has not answered: %w", p.url, err)
 	}
-	p.responseWait.Stop()
 	response.Header = selectAPIHeaders(response.Header)
+	return response, nil
+}
+
+// waitForResponse returns only a response of the API.
+func (p *Peer) waitForResponse(ctx context.Context, request *Request, header http.Header) (*Response, error) {
+	number, receiver := p.deferred.addReceiver(header)
+	defer p.deferred.removeReceiver(number)
+	response, err := p.sendForwarded(ctx, request, header)
+	if err == nil && response.Status == statusDeferred {
+		p.responseWait.Stop()
+		if request.OnDeferral != nil {
+			request.OnDeferral()
+		}
+		response, err = p.waitForDeferred(ctx, number, receiver)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case response.Status == statusRevocationsDiffer:
+		return nil, fmt.Errorf("%w: %w", ErrNotDelivered, ErrRevocationsDiffer)
+	case response.Status == statusTermEnded:
+		return nil, fmt.Errorf("%.200s", response.Body)
+	}
+	p.responseWait.Stop()
 	return response, nil
 }
 
@@ -135,18 +163,10 @@ func (p *Peer) sendForwarded(ctx context.Context, request *Request, header http.
 	}
 	defer p.requestSlots.Release(1)
 	response, err := p.sendRequest(ctx, request.Method, request.Target, header, request.Body)
-	networkError, isNetworkError := errors.AsType[*net.OpError](err)
-	switch {
-	case isNetworkError && networkError.Op == "dial":
+	if networkError, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && networkError.Op == "dial" {
 		return nil, fmt.Errorf("%w: %w", ErrNotDelivered, err)
-	case err != nil:
-		return nil, err
-	case response.Status == statusRevocationsDiffer:
-		return nil, fmt.Errorf("%w: %w", ErrNotDelivered, ErrRevocationsDiffer)
-	case response.Status == statusTermEnded:
-		return nil, fmt.Errorf("%.200s", response.Body)
 	}
-	return response, nil
+	return response, err
 }
 
 // sendRequest returns only a response that the peer's term has authenticated. It follows no redirect.

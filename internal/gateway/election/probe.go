@@ -3,7 +3,6 @@ package election
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"time"
 
@@ -98,11 +97,8 @@ func (r *StandbyRequest) newProbeResponse() *probeResponse {
 }
 
 func (r *StandbyRequest) readProbe() (*probe, error) {
-	body, err := io.ReadAll(io.LimitReader(r.request.Body, maxForwardedSize))
+	body, err := r.readVerifiedBody()
 	if err != nil {
-		return nil, err
-	}
-	if err := r.VerifyBody(body); err != nil {
 		return nil, err
 	}
 	received := &probe{}

@@ -53,6 +53,7 @@ func (x *exchange) newForwardedRequest(ctx context.Context) *election.Request {
 		Limits:      x.caller.GetLimits().Encode(),
 		Isolation:   x.attempt.Isolation,
 		CheckCaller: x.attempt.VerifyCaller,
+		OnDeferral:  x.releaseBody,
 	}
 	// The code of a response covers its body, which the response to HEAD lacks.
 	if x.isRead() {
@@ -120,6 +121,9 @@ func (s *Server) newStandbyHandler() http.Handler {
 		case standby == nil:
 		case request.URL.Path == election.ProbePath:
 			standby.ServeProbe(admitConnection(writer, request) == nil)
+		case request.URL.Path == election.DeferredPath:
+			_ = admitConnection(writer, request) // A poll ends requests, so the connection limit refuses none.
+			standby.ServeDeferredPoll()
 		default:
 			serveEscapedPath(mux, writer, request.WithContext(context.WithValue(request.Context(), standbyKey{}, standby)))
 		}
@@ -129,10 +133,16 @@ func (s *Server) newStandbyHandler() http.Handler {
 // serveForwarded runs the endpoint of current for a standby, which has authorized and logged the request.
 func (s *Server) serveForwarded(current *route, writer http.ResponseWriter, request *http.Request) {
 	standby := request.Context().Value(standbyKey{}).(*election.StandbyRequest)
+	refusal := admitConnection(writer, request)
+	standby.ServeDeferrable(request, func(request *http.Request) { s.respondToStandby(current, standby, request, refusal) })
+}
+
+// respondToStandby runs the endpoint of current unless there is a refusal.
+func (s *Server) respondToStandby(current *route, standby *election.StandbyRequest, request *http.Request, refusal error) {
 	buffer := newResponseBuffer()
 	x := &exchange{writer: buffer, request: request, standby: standby, route: election.Route{Term: standby.GetTerm()}}
 	x.identifyCaller()
-	err := admitConnection(writer, request)
+	err := refusal
 	if err == nil {
 		err = s.runForwardedEndpoint(current, x)
 	}

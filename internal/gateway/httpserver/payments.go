@@ -219,6 +219,9 @@ func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *t
 		if submitted.releaseBudgets != nil {
 			submitted.releaseBudgets()
 		}
+		if x.standby != nil {
+			x.standby.DeferResponse()
+		}
 		err = s.Acceptance.WaitForOutcomes(ctx, x.route.Term, results)
 	}
 	if err != nil {

@@ -1,0 +1,20 @@
+# H3204: requests that waited for a payee blocked a standby
+
+Independent tests of the limits and of the gateway found it. With a payee that did not decide, a member's ordinary payments got 503 at its standby, and the paying session changed hands four times. Twelve waiting batches made other tokens' batches get 503.
+
+**Cause.** A forwarded request held one of the standby's connections to the payer, and its share of the batch budget, until the payee had decided. The wait also counted as a stall of the payer.
+
+**Fix.** Each forwarded request carries a ticket. When it begins to wait for a payee, the payer answers that it is deferred, and continues it without a connection. The standby then frees the connection and the budget, and stops its stall timer.
+One long poll collects all deferred responses. The payer repeats a response until the next poll releases it, so a lost poll loses nothing, and a poll also ends the requests whose callers have gone.
+
+| Option | Why not |
+|---|---|
+| An informational response, and a second pool of connections | Each waiting payment would take two descriptors at the standby and one at the payer, so the payer would reach its connection limit instead |
+| The standby sends the request again after the decision | The outcome would count as repeated, and refused rows of a batch could execute |
+| HTTP/2 between gateways | It needs another mechanism for the budget and the stall timer, and h2c on loopback |
+
+A waiting request still holds its caller's own connection. If either gateway runs v0.5.0, a request waits as before.
+
+**Tests.** `TestDeferredRequestsHoldNoConnectionAndAreNoStall`, `TestDeferredResponseSurvivesALostPoll`, `TestPayerEndsADeferredRequestWhoseCallerHasGone` and `TestBatchesThatWaitForAPayeeHoldNoBudgetOfAStandby`.
+
+**Cost.** One goroutine for each forwarded request, and one connection for the poll. A response that is ready between two polls waits for up to one round trip between the gateways.
