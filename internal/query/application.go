@@ -38,12 +38,28 @@ func (r *Reader) QueryApplication(ctx context.Context, payload []byte) ([]byte, 
 
 // CollectApplicationAnswers is QueryApplication for f+1 replicas, whose answers may differ. It omits refusals, and
 // fails if all of them refuse.
-func (r *Reader) CollectApplicationAnswers(ctx context.Context, payload []byte) (answers [][]byte, _ error) {
+func (r *Reader) CollectApplicationAnswers(ctx context.Context, payload []byte) ([][]byte, error) {
+	answers, _, err := r.collectAnswers(ctx, Request{Kind: KindApplication, Payload: payload}, nil)
+	return answers, err
+}
+
+// CollectConclusiveAnswers is CollectApplicationAnswers for replicas that obey RaiseMinimumSequence. If isConclusive refuses
+// the answers of the first agreementCount replicas, which is f+1, or one has refused, it returns those of 2f+1.
+// With a nil isConclusive, f+1 always suffice.
+func (r *Reader) CollectConclusiveAnswers(ctx context.Context, payload []byte, isConclusive func([][]byte) bool) (answers [][]byte, agreementCount int, _ error) {
+	request := Request{Kind: KindApplication, Payload: payload, First: protocol.Sequence(r.minimumSequence.Load())}
+	return r.collectAnswers(ctx, request, isConclusive)
+}
+
+// collectAnswers asks only f+1 replicas if isConclusive is nil.
+func (r *Reader) collectAnswers(ctx context.Context, request Request, isConclusive func([][]byte) bool) (answers [][]byte, agreementCount int, _ error) {
 	var refusal error
 	err := r.retryAcrossEpochs(func(committee *protocol.Committee) error {
-		missingCount := r.getAgreementCount(committee)
-		return gatherAnswers(ctx, r.ranking, committee, missingCount, func(ctx context.Context, replica protocol.MemberID) (answer StateAnswer, _ error) {
-			encoded, err := r.sendQuery(ctx, committee, replica, Request{Kind: KindApplication, Payload: payload})
+		answers = nil
+		agreementCount = r.getAgreementCount(committee)
+		expectedCount, receivedCount := agreementCount, 0
+		return gatherAnswers(ctx, r.ranking, committee, expectedCount, func(ctx context.Context, replica protocol.MemberID) (answer StateAnswer, _ error) {
+			encoded, err := r.sendQuery(ctx, committee, replica, request)
 			if err == nil {
 				err = protocol.Decode(encoded, &answer)
 			}
@@ -54,14 +70,17 @@ func (r *Reader) CollectApplicationAnswers(ctx context.Context, payload []byte) 
 			} else {
 				refusal = err
 			}
-			missingCount--
-			return missingCount
+			receivedCount++
+			if receivedCount == agreementCount && isConclusive != nil && (len(answers) < agreementCount || !isConclusive(answers)) {
+				expectedCount = 2*agreementCount - 1
+			}
+			return expectedCount - receivedCount
 		})
 	})
 	if err == nil && len(answers) == 0 {
 		err = refusal
 	}
-	return answers, err
+	return answers, agreementCount, err
 }
 
 // QueryAgreedAnswer returns an answer of the application on which f+1 replicas agree, so that a correct replica

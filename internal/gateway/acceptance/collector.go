@@ -9,6 +9,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -111,7 +112,7 @@ func (s *Service) getCollector(term *dispatch.Term) *collector {
 	// A late call of an ended term must not displace the collector of its successor.
 	if term.GetLifetime().Err() == nil {
 		s.collector = created
-		go created.run(term.GetLifetime())
+		go created.runUntilTermEnds(term.GetLifetime())
 	}
 	return created
 }
@@ -176,7 +177,19 @@ func (w *waiter) notifySubscribers(final *outgoingindex.Record) {
 	w.subscribers = nil
 }
 
-// run polls for decisions while there is a waiter. A replica that hides them delays an outcome only until its deadline.
+// runUntilTermEnds starts run again after a panic.
+func (c *collector) runUntilTermEnds(ctx context.Context) {
+	for ctx.Err() == nil {
+		_ = recovery.Run(ctx, func() { c.run(ctx) }) // It has logged the cause.
+	}
+}
+
+// startTask runs task in the background. After a panic, the sweeps end its reservations.
+func startTask(ctx context.Context, task func()) {
+	go func() { _ = recovery.Run(ctx, task) }()
+}
+
+// run polls for decisions while there is a waiter. A replica that hides them delays an outcome only until the next sweep.
 func (c *collector) run(ctx context.Context) {
 	decided := payment.ReservationQuery{List: payment.ListDecided}
 	var lastRelease time.Time
@@ -240,12 +253,12 @@ func (c *collector) startRecords(ctx context.Context, decided []payment.Position
 	if len(decided) == 0 {
 		return
 	}
-	go func() {
+	startTask(ctx, func() {
 		queryContext, cancel := context.WithCancel(ctx)
 		defer cancel()
-		go c.queryOutcomes(queryContext, decided[:min(len(decided), payment.MaxOutcomeQueryCount)])
+		startTask(ctx, func() { c.queryOutcomes(queryContext, decided[:min(len(decided), payment.MaxOutcomeQueryCount)]) })
 		_, _ = c.recordOutcomes(ctx, decided)
-	}()
+	})
 }
 
 // queryOutcomes spares the calls the commit of their outcome records. A decision that a correct replica has executed is final.
@@ -300,10 +313,10 @@ func (c *collector) startReleases(ctx context.Context, now time.Time) {
 	if len(releases) == 0 {
 		return
 	}
-	go func() {
+	startTask(ctx, func() {
 		_, _ = c.submitDecisions(ctx, releases) // After a failure the record is refused, and the release is repeated.
 		_, _ = c.recordOutcomes(ctx, positions)
-	}()
+	})
 }
 
 // recordOutcomes returns the number of reservations whose outcomes it has recorded. It fails only once the term or ctx has ended.

@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/payment"
 )
 
@@ -46,8 +47,9 @@ type Service struct {
 	mutex sync.Mutex
 	// collector belongs to the latest term that has needed one, or is nil.
 	collector *collector
-	// head is the highest block that has executed an instruction of the service.
-	head protocol.Sequence
+	// head is the highest block that has executed an instruction of the service, and headTime is its time.
+	head     protocol.Sequence
+	headTime time.Time
 }
 
 // New returns a service. The caller runs Run.
@@ -61,15 +63,25 @@ func (s *Service) getHead() protocol.Sequence {
 	return s.head
 }
 
+func (s *Service) getHeadTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.headTime
+}
+
 // submitInstructions is client.Client.Submit, and raises head.
 func (s *Service) submitInstructions(ctx context.Context, instructions ...[]byte) (client.Result, error) {
 	reply, err := s.config.Client.Submit(ctx, instructions...)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.head = max(s.head, protocol.Sequence(reply.Sequence))
+	if sequence := protocol.Sequence(reply.Sequence); sequence > s.head {
+		s.head = sequence
+		s.headTime = reply.Time
+	}
 	return reply, err
 }
 
+// queryPage returns the unverified page of one replica.
 func (s *Service) queryPage(ctx context.Context, request payment.ReservationQuery) (*payment.ReservationPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
@@ -91,7 +103,7 @@ func (s *Service) submitDecisions(ctx context.Context, decisions []payment.Decis
 	requests, ctx := errgroup.WithContext(ctx)
 	for start := 0; start < len(instructions); {
 		offset, count := start, countFittingInstructions(instructions[start:], s.config.Client.GetMaxRequestSize())
-		requests.Go(func() error {
+		submit := func() error {
 			reply, err := s.submitInstructions(ctx, instructions[offset:offset+count]...)
 			for index, result := range reply.Results {
 				entries[offset+index] = query.Entry{
@@ -100,7 +112,8 @@ func (s *Service) submitDecisions(ctx context.Context, decisions []payment.Decis
 				}
 			}
 			return err
-		})
+		}
+		requests.Go(func() error { return recovery.Call(ctx, submit) })
 		start += count
 	}
 	return entries, requests.Wait()

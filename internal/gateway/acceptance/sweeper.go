@@ -1,11 +1,15 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
+	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -13,6 +17,8 @@ import (
 const (
 	sweepInterval = time.Second
 	sweepTimeout  = 30 * time.Second
+	// transferTimeout bounds one search of history for the transfers of overdue reservations.
+	transferTimeout = 5 * time.Second
 	// releaseDelay leaves a release to the collector of the payer's gateway first.
 	releaseDelay = time.Second
 	// claimDelay is the time for which an outcome may stay unrecorded before a gateway without a call asks for a payer.
@@ -27,44 +33,67 @@ type sweeper struct {
 	oldestDecidedTime time.Time
 }
 
-// Run sweeps until ctx ends. reportFailure receives the error of each sweep, or nil.
+// sweepTask is one kind of sweep. None waits for another, since each can be stalled by itself.
+type sweepTask struct {
+	getCount func(payment.MemberPosition) uint32
+	run      func(context.Context) error
+	// result is nil unless run is in progress.
+	result      chan error
+	lastFailure error
+}
+
+// Run sweeps until ctx ends. Once a second, reportFailure receives the errors of the latest sweeps, or nil.
 func (s *Service) Run(ctx context.Context, reportFailure func(error)) {
 	current := &sweeper{Service: s}
+	tasks := []*sweepTask{{
+		getCount: func(counts payment.MemberPosition) uint32 { return counts.DecidedCount },
+		run:      current.recordDecided,
+	}, {
+		getCount: func(counts payment.MemberPosition) uint32 { return counts.OutgoingCount },
+		run:      func(ctx context.Context) error { return current.releaseOverdue(ctx, payment.ListOverdueOutgoing) },
+	}, {
+		getCount: func(counts payment.MemberPosition) uint32 { return counts.IncomingCount },
+		run:      func(ctx context.Context) error { return current.releaseOverdue(ctx, payment.ListOverdueIncoming) },
+	}}
+	var running sync.WaitGroup
+	defer running.Wait()
 	for wait.Sleep(ctx, sweepInterval) == nil {
-		if s.config.Client.GetEpochs().Latest().Version >= payment.AcceptanceVersion {
-			reportFailure(current.sweepReservations(ctx))
+		if s.config.Client.GetEpochs().Latest().Version < payment.AcceptanceVersion {
+			continue
+		}
+		counts := s.queryCounts(ctx)
+		var failure error
+		for _, task := range tasks {
+			task.startUnlessRunning(ctx, counts, &running)
+			failure = errors.Join(failure, task.lastFailure)
+		}
+		reportFailure(failure)
+	}
+}
+
+func (t *sweepTask) startUnlessRunning(ctx context.Context, counts payment.MemberPosition, running *sync.WaitGroup) {
+	if t.result != nil {
+		select {
+		case t.lastFailure = <-t.result:
+			t.result = nil
+		default:
+			return
 		}
 	}
-}
-
-func (s *sweeper) sweepReservations(ctx context.Context) (err error) {
-	counts := s.queryCounts(ctx)
-	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
-	defer cancel()
-	if counts.DecidedCount > 0 {
-		err = s.recordDecided(ctx)
+	if t.getCount(counts) == 0 {
+		t.lastFailure = nil
+		return
 	}
-	if counts.OutgoingCount > 0 {
-		err = errors.Join(err, s.releaseOverdue(ctx, payment.ListOverdueOutgoing))
-	}
-	if counts.IncomingCount > 0 {
-		err = errors.Join(err, s.releaseOverdue(ctx, payment.ListOverdueIncoming))
-	}
-	return err
-}
-
-// queryCounts returns zeros after a failure, whose cause the gateway's other problems name.
-func (s *sweeper) queryCounts(ctx context.Context) payment.MemberPosition {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	response, _, _ := s.config.Reader.QueryApplication(ctx, payment.AppendReadPosition(nil))
-	result, _ := payment.DecodeResult(response)
-	return result.Position
+	result := make(chan error, 1)
+	t.result = result
+	running.Go(func() { result <- recovery.Call(ctx, func() error { return t.run(ctx) }) })
 }
 
 func (s *sweeper) recordDecided(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
 	for {
-		page, err := s.queryPage(ctx, payment.ReservationQuery{List: payment.ListDecided})
+		page, err := s.queryConfirmedPage(ctx, payment.ReservationQuery{List: payment.ListDecided})
 		if err != nil || len(page.Reservations) == 0 {
 			return err
 		}
@@ -91,30 +120,46 @@ func (s *sweeper) recordDecided(ctx context.Context) error {
 
 func (s *sweeper) releaseOverdue(ctx context.Context, list payment.ReservationList) error {
 	overdue := payment.ReservationQuery{List: list, Time: payment.NewDeadline(time.Now().Add(-releaseDelay))}
+	var failure error
 	for {
-		page, err := s.queryPage(ctx, overdue)
-		if err == nil && len(page.Reservations) > 0 {
-			err = s.releaseReservations(ctx, page.Reservations)
-		}
+		page, err := s.queryConfirmedPage(ctx, overdue)
 		if err != nil {
-			return fmt.Errorf("overdue reservations are not released: %w", err)
+			failure = err
+			break
 		}
+		failure = cmp.Or(s.releaseReservations(ctx, page.Reservations), failure)
 		if page.IsLast {
-			return nil
+			break
 		}
 		overdue.Cursor = page.Cursor
 	}
+	if failure != nil {
+		return fmt.Errorf("overdue reservations are not released: %w", failure)
+	}
+	return nil
 }
 
-func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.Position) error {
+// releaseReservations takes positions in ascending order. The blocks of the oldest may be offline, so after a failed
+// search it continues with the newer half of the rest.
+func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.Position) (failure error) {
 	releases := make([]payment.Decision, len(positions))
 	for index, position := range positions {
 		releases[index] = payment.Decision{Reservation: position, Verdict: payment.VerdictRelease}
 	}
-	if err := s.findReleasedTransfers(ctx, releases); err != nil {
-		return err
+	for len(releases) > 0 {
+		searchContext, cancelSearch := context.WithTimeout(ctx, transferTimeout)
+		searchError := s.findReleasedTransfers(searchContext, releases)
+		cancelSearch()
+		open, _ := s.selectOpen(releases)
+		submitContext, cancelSubmit := context.WithTimeout(ctx, sweepTimeout)
+		_, err := s.submitDecisions(submitContext, open)
+		cancelSubmit()
+		failure = cmp.Or(failure, searchError, err)
+		if searchError == nil || err != nil {
+			break
+		}
+		releases = slices.DeleteFunc(releases, func(release payment.Decision) bool { return release.Transfer != nil })
+		releases = releases[(len(releases)+1)/2:]
 	}
-	open, _ := s.selectOpen(releases)
-	_, err := s.submitDecisions(ctx, open)
-	return err
+	return failure
 }

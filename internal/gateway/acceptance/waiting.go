@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,7 +22,7 @@ const (
 type WaitingReader struct {
 	service *Service
 	history *statement.PaymentReader
-	// No payment before block first still waits. The read at readTime has shown that.
+	// No payment before block first can still be decided. The read at readTime has shown that.
 	first    protocol.Sequence
 	readTime time.Time
 	// ended holds the reservations from first on that had ended by block openSequence.
@@ -53,7 +52,10 @@ func (r *WaitingReader) updateFirstBlock(ctx context.Context) (head protocol.Seq
 	if err != nil {
 		return 0, err
 	}
-	r.first = cmp.Or(protocol.Sequence(result.Position.OldestIncomingSequence), position.Sequence)
+	r.first = position.Sequence
+	if oldest := result.Position.OldestIncomingSequence; oldest != 0 {
+		r.first = protocol.Sequence(r.service.skipOverdue(ctx, oldest, uint64(position.Sequence)))
+	}
 	return position.Sequence, nil
 }
 

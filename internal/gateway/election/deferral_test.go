@@ -78,7 +78,9 @@ func TestDeferredRequestsHoldNoConnectionAndAreNoStall(t *testing.T) {
 	var deferredCount atomic.Int32
 	var callers errgroup.Group
 	for index := range requestCount {
-		callers.Go(func() error { return forwardEcho(t.Context(), remote, fmt.Sprint(index), func() { deferredCount.Add(1) }) })
+		callers.Go(func() error {
+			return forwardEcho(t.Context(), remote, fmt.Sprint(index), func() { deferredCount.Add(1) })
+		})
 	}
 	require.WaitUntil(t, time.Minute, "every request is deferred", func() bool { return deferredCount.Load() == requestCount })
 	require.Equal(t, remote.getLongestWait(), 0)

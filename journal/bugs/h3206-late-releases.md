@@ -1,0 +1,22 @@
+# H3206 and H2039: expired reservations stayed locked
+
+Independent tests of instant payments and of the limits found H3206. H2039 was known from the design.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| Without its own replica, a gateway released 1,250 reservations up to 35 s late | It read one block at a time | It reads pages, through the cache of [H3203](h3203-late-decisions.md) |
+| A gateway that could not pay released nothing while one outcome was unrecorded | The wait for a paying session used up the context of the whole sweep | Recording and the two kinds of release are separate tasks |
+| A reservation whose block was offline kept all later ones from being released | The search for transfers stopped at the oldest | After 5 s, the sweep releases what it has found, and continues with the newer half of the rest |
+| That reservation also broke the payee's reserved stream | The stream began at the oldest reservation | It begins at the oldest that is not overdue by block time |
+| One faulty replica hid an abandoned reservation (H2039) | The sweep believed one replica's counts and lists | See below |
+
+**Lists.** The counts are the highest of f+1 answers. A list is taken from f+1 replicas if they agree, and otherwise holds what f+1 of 2f+1 name. A union was rejected, because invented positions
+would make the gateway read arbitrary history. Agreement on the whole answer was rejected, because its cursor changes with every new reservation. The stream skips only what f+1 replicas call overdue, and only as far as each of f+1 allows.
+The collector's poll every 5 ms still asks one replica. It is a hint, which the sweep replaces within about a second.
+
+**Open.** A reservation whose block no replica can read is still not released, since a release repeats the transfer and the ledger holds only its hash. Ending it needs a rule of the ledger, or the archive file.
+With over 2,048 such reservations for one payee, its stream fails too. `TestReservationWhoseBlockIsOfflineIsReleased` is expected to fail.
+
+**Tests.** `TestAbandonedReservationIsReleasedWhileTheOwnReplicaHidesIt`, `TestUnrecordedOutcomeDelaysNoRelease`, `TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases` and `TestOneFaultyPageDecidesNothing`.
+
+**Cost.** Each sweep makes f+1 queries in place of one, and up to 2f+1 for a list that is changing. A reserved stream makes one more query at its start if a payment waits.
