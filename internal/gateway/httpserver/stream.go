@@ -56,6 +56,8 @@ type selection struct {
 	existingSequence protocol.Sequence
 	// readHead returns a block that follows every payment that was saved before it was called.
 	readHead func(ctx context.Context) (protocol.Sequence, error)
+	// checkLiveness returns an error if the gateway could not learn of a new block.
+	checkLiveness func(context.Context) error
 }
 
 // stream is one call of GET /v1/stream.
@@ -103,6 +105,7 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		return err
 	}
 	selected := &selection{Server: s, start: start, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	selected.checkLiveness = s.checkReplicas
 	if addsDocuments {
 		selected.documents = s.newDocumentFormatter()
 	}
@@ -266,7 +269,7 @@ func (s *stream) run(ctx context.Context) error {
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
 		// A gateway that is cut off times out like one whose cluster is idle.
 		if isIdle {
-			if err := s.checkReplicas(pageContext); err != nil {
+			if err := s.checkLiveness(pageContext); err != nil {
 				cancel()
 				return err
 			}
@@ -296,7 +299,7 @@ func (s *stream) refreshHead(ctx context.Context) {
 }
 
 // checkReplicas returns an error unless f+1 replicas that have caught up answer a query. They answer none of a retired key.
-func (s *stream) checkReplicas(ctx context.Context) error {
+func (s *Server) checkReplicas(ctx context.Context) error {
 	_, err := s.Reader.CollectApplicationAnswers(ctx, payment.AppendReadPosition(nil))
 	// Before payment.AcceptanceVersion, the answer is a refusal.
 	if _, isRefusal := errors.AsType[*query.ApplicationError](err); err == nil || isRefusal {
