@@ -1,32 +1,67 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
 	"path/filepath"
-	"strconv"
 	"testing"
 
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
-func TestSuccessorClusterKeepsAccountStatuses(t *testing.T) {
-	previous := startGovernedCluster(t, 0)
-	previous.runCommand(0, "accounts block --only-debits "+payment.GenerateAccount(0, 4).ID)
-	previous.runCommand(0, "accounts open former")
-	previous.runCommand(0, "accounts close former")
-	exported := previous.runCommand(0, "export accounts")
-	require.NoError(t, previous.Stop(previous.ListIDs()...))
-	require.Equal(t, previous.runCommand(0, "export accounts --offline"), exported)
-
-	root := filepath.Join(t.TempDir(), "successor")
-	requireFailure(t, "is closed, but the balance is 1", "init", "--dir", root, "--accounts", writeTemporaryFile(t, "account,member,balance,status\na,0,1,closed\n"))
-	requireSuccess(t, "init", "--dir", root, "--accounts", writeTemporaryFile(t, exported), "--base-port", strconv.Itoa(reserveBasePort(t, 4)))
-	command, err := getOwnReplicaCommand()
+func readIncomingPage(t *testing.T, path, parameters string) (page api.StreamPage) {
+	t.Helper()
+	directory, err := config.LoadDirectory(path)
 	require.NoError(t, err)
-	successor := governedCluster{openCluster(t, root, command), t}
-	startAllReplicas(t, successor.Cluster)
-	require.Equal(t, successor.runCommand(0, "export accounts"), exported)
-	requireContains(t, successor.submitPayment(0, "debit", 0, 1), "account_blocked")
-	requireContains(t, successor.submitPayment(1, "credit", 1, 0), "settled")
-	requireFailure(t, "account_closed", successor.getArguments(0, "accounts unblock former")...)
+	gateway, err := api.NewClient(directory, "")
+	require.NoError(t, err)
+	defer gateway.Close()
+	ctx := newTestContext(t)
+	require.NoError(t, api.Retry(ctx, func() error {
+		return gateway.Call(ctx, http.MethodGet, "/v1/stream/page?incoming=true"+parameters, nil, &page)
+	}))
+	return page
+}
+
+func TestParticipantMovesToAReplicaWithoutPayingTwice(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	former, payee, voter := c.admitParticipants()
+	invoice := payee.newTransferTo("invoice", former.account, 100)
+	first := requireOutcome(t, former.Client, invoice, payment.ReasonNone, false)
+	cursor := readIncomingPage(t, former.path, "").Cursor
+	requireOutcome(t, voter, former.newTransferTo("unread", payment.GenerateAccount(0, 4).ID, 1), payment.ReasonNone, false)
+
+	refund := payment.Return{ID: "refund", Original: payment.Selector{ID: "opening"}, Amount: 1}
+	returned, err := former.ReturnPayment(newTestContext(t), refund)
+	require.NoError(t, err)
+	require.Equal(t, returned.Reason, payment.ReasonNone)
+
+	c.runCommand(4, fmt.Sprintf("setup keys --name successor --host %s --base-port %d", config.LoopbackHost, reserveBasePort(t, 1)))
+	c.decideProposal("add-observer "+c.getPath(4, config.DescriptorFileName), 0, 1, 2)
+	c.runCommand(4, c.getJoinLine())
+	startProcess(t, newViewsyncCommand(t, c.getArguments(4, "replica")...))
+	successor := openPaymentClient(t, c.getPath(4))
+	// The gateway holds the paying session since before the motion.
+	requireOutcome(t, successor, payee.newTransferTo("early", former.account, 1), payment.ReasonNotAuthorized, false)
+	c.decideProposal("remove 1024", 0, 1, 2)
+	c.decideProposal("motion reassign-accounts 1024 4", 0, 1, 2)
+	requireOutcome(t, successor, invoice, payment.ReasonUnreadableEnvelope, false)
+	c.runCommand(4, "keys hand-over "+filepath.Join(former.path, config.GatewayKeyFileName))
+	require.WaitUntil(t, rejoinPromise, "the resend gets its first outcome", func() bool {
+		repeated, err := successor.Pay(newTestContext(t), invoice)
+		return err == nil && repeated.Repeated && repeated.Sequence == first.Sequence
+	})
+	repeated, err := successor.ReturnPayment(newTestContext(t), refund)
+	require.NoError(t, err)
+	require.Equal(t, repeated.Sequence, returned.Sequence)
+	requireOutcome(t, successor, payee.newTransferTo("new", former.account, 1), payment.ReasonNone, false)
+	balance, err := payee.GetBalance(newTestContext(t), payee.account)
+	require.NoError(t, err)
+	require.Equal(t, balance, 101)
+	unread := readIncomingPage(t, c.getPath(4), "&cursor="+cursor).Payments
+	require.Equal(t, len(unread), 1)
+	require.Equal(t, unread[0].ID, "unread")
 }

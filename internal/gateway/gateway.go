@@ -158,7 +158,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
 		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
-		UncleanLiquidity: uncleanLiquidity,
+		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors,
 	})
 	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
 	g.server, err = httpserver.Listen(httpserver.Config{

@@ -25,7 +25,7 @@ func TestGatewayReleasesAnInheritedReservation(t *testing.T) {
 	cluster.ledger.BeginEpoch(epoch)
 	cluster.ledger.ApplyMotion(application.Context{Time: cluster.chain.GetTime()}, application.Motion{"reassign-accounts", "0", "2"})
 
-	successor := cluster.startGateway(2)
+	successor := cluster.startSuccessor()
 	cluster.waitUntilNoReservationIsLeft(successor)
 	require.Equal(t, callEndpoint[api.Account](successor, http.MethodGet, api.GetAccountPath(getAccountID(0)), nil, http.StatusOK).Reserved, "")
 	require.Equal(t, successor.listPayments()[0].Reason, "expired")

@@ -66,9 +66,11 @@ func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) que
 	if len(payload) > 0 && payload[0] == payment.AppendFindDay(nil, 0)[0] {
 		c.dayQueryCount.Add(1)
 	}
-	// The bank codes are still those of genesis.
+	// The bank codes and the fundings are still those of genesis.
 	isStale := c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load()
-	if _, isForBankCodes := payment.DecodeQueryBankCodes(payload); isStale && !isForBankCodes {
+	_, isForBankCodes := payment.DecodeQueryBankCodes(payload)
+	_, isForLiquidity := payment.DecodeLiquidityLookup(payload)
+	if isStale && !isForBankCodes && !isForLiquidity {
 		return query.StateAnswer{Data: payment.AppendResult(nil, payment.Result{})}
 	}
 	if answer := c.staleOpenDay.Load(); answer != nil && s.id < 2 && string(payload) == string(payment.AppendQueryDay(nil, payment.CurrentDay)) {

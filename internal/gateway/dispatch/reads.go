@@ -158,6 +158,7 @@ func (m *ReadMonitor) readHistories(outbox *outgoingindex.Outbox, rows []*Row, p
 		if err != nil {
 			return nil, err
 		}
+		histories[index].applyInherited(row)
 	}
 	return histories, nil
 }

@@ -75,6 +75,8 @@ type Row struct {
 	// publicDigest is payment.Return.GetPublicDigest. A return from a standby of v0.4.0 has returnDigest instead.
 	publicDigest string
 	returnTerms  *returnTerms
+	// inherited, unless it is nil, is the opened record of a predecessor that has used up an identifier of the row.
+	inherited *outgoingindex.Record
 	// bankCodes marks the accounts of a return whose IBANs the gateway could not read in its original.
 	bankCodes payment.BankCodeAccounts
 	// NumberRows sets number, which counts from 1, and hasSuccessor.

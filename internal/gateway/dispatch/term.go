@@ -19,6 +19,7 @@ import (
 
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/audit"
+	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
@@ -36,6 +37,8 @@ type Config struct {
 	Reads  *ReadMonitor
 	Sealer Sealer
 	Audit  *audit.Log
+	// Predecessors has every predecessor that the member had at the term's claim.
+	Predecessors *incomingindex.Predecessors
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// GetVersion returns a protocol version that the cluster has reached.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
@@ -38,7 +39,10 @@ func startTerm(t *testing.T, settled []Row, options ...outgoingindex.Option) *Te
 		})
 	}
 	require.NoError(t, outbox.Commit(records, outgoingindex.Progress{}))
-	term := NewTerm(t.Context(), Config{Outbox: outbox, Reads: NewReadMonitor(keylessOpener{}), Sealer: version4Sealer{}, GetVersion: func() protocol.Version { return protocol.Version4 }})
+	term := NewTerm(t.Context(), Config{
+		Outbox: outbox, Reads: NewReadMonitor(keylessOpener{}), Sealer: version4Sealer{}, GetVersion: func() protocol.Version { return protocol.Version4 },
+		Predecessors: incomingindex.NewPredecessors(incomingindex.Config{}),
+	})
 	term.Start(&reconcile.State{Sequence: 1}, Floor{})
 	return term
 }

@@ -17,6 +17,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/protocol"
@@ -55,6 +56,8 @@ type Config struct {
 	Revocations RevocationSet
 	// CheckTokenFiles, unless it is nil, returns an error while requests wait for the check of their tokens.
 	CheckTokenFiles func() error
+	// Predecessors finds the payments of the former members whose accounts the member owns.
+	Predecessors *incomingindex.Predecessors
 	// UncleanLiquidity checks the fundings and defundings that a standby of v0.4.0 forwards.
 	UncleanLiquidity *dispatch.UncleanLiquidityIndex
 	// DayLength is the usual length of a business day.

@@ -288,6 +288,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	own := &ownTerm{
 		Term: dispatch.NewTerm(ctx, dispatch.Config{
 			Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, Audit: c.config.Audit, DayLength: c.config.DayLength, GetVersion: c.getVersion,
+			Predecessors: c.config.Predecessors,
 		}),
 		credential: c.secrets.authenticate(sealed),
 	}
@@ -301,6 +302,11 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	c.recordClaim()
 	if err := c.reconcileOutbox(ctx, state); err != nil {
 		return err
+	}
+	if state.HasPredecessor {
+		if _, _, err := c.config.Predecessors.OrderRead(ctx, c.config.Client, payment.AppendReadVersion(nil)); err != nil {
+			return err
+		}
 	}
 	c.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
 	own.Start(state, floor)

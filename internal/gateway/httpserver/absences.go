@@ -38,16 +38,16 @@ func (s *Server) explainAbsence(request *iso20022.StatusRequest) iso20022.Outcom
 }
 
 // searchByMessageID keeps an outcome absent unless OrgnlMsgId is the ID of a payment that came in no pacs.008, for which it stands.
-func searchByMessageID(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest) (iso20022.Outcome, error) {
+func (s *Server) searchByMessageID(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest) (iso20022.Outcome, error) {
 	absent := iso20022.Outcome{IsAbsent: true}
 	if payment.ValidatePaymentID(request.MessageID) != nil {
 		return absent, nil //nolint:nilerr // No payment has such an ID.
 	}
-	holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: request.MessageID}})
-	if err != nil || holders[0] == nil {
+	holder, err := s.findAnyHolder(ctx, term, payment.Subject{Kind: payment.SubjectPaymentID, Text: request.MessageID})
+	if err != nil || holder == nil {
 		return absent, err
 	}
-	saved := &iso20022.SavedPayment{Transfer: dispatch.DecodeTransfer(holders[0])}
+	saved := &iso20022.SavedPayment{Transfer: dispatch.DecodeTransfer(holder)}
 	if saved.HasISOIdentifierAsID() {
 		return absent, nil
 	}

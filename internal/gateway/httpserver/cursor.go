@@ -14,34 +14,54 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/payment"
 )
 
-// A cursor is the hexadecimal form of a prefix of the cluster ID, a sequence and an index.
+// A cursor is the hexadecimal form of a prefix of the cluster ID, a sequence and an index. In the cursor of a member, the last
+// bytes of that prefix are XORed with the member's number plus 1.
 const (
 	cursorPrefixSize = 8
 	cursorSize       = cursorPrefixSize + 8 + 4
 )
 
-func (s *Server) formatCursor(position api.Position) string {
-	var cursor [cursorSize]byte
-	copy(cursor[:], s.Committee.ClusterID[:cursorPrefixSize])
-	binary.BigEndian.PutUint64(cursor[cursorPrefixSize:], uint64(position.Sequence))
-	binary.BigEndian.PutUint32(cursor[cursorPrefixSize+8:], position.Index)
-	return hex.EncodeToString(cursor[:])
+// streamCursor is the decoded form of a cursor.
+type streamCursor struct {
+	api.Position
+	// member is the one whose stream the cursor continues. Only a member with predecessors states it; it is otherwise payment.NoMember.
+	member int
 }
 
-func (s *Server) parseCursor(text string) (api.Position, error) {
-	cursor, err := hex.DecodeString(text)
-	if err != nil || len(cursor) != cursorSize {
-		return api.Position{}, newCursorError("cursor is %.60q, expected the cursor of a stream event", text)
+func (s *Server) getCursorPrefix() uint64 { return binary.BigEndian.Uint64(s.Committee.ClusterID[:]) }
+
+func (s *Server) formatCursor(cursor streamCursor) string {
+	prefix := s.getCursorPrefix()
+	if cursor.member != payment.NoMember {
+		prefix ^= uint64(cursor.member + 1)
 	}
-	if actual, expected := [cursorPrefixSize]byte(cursor), [cursorPrefixSize]byte(s.Committee.ClusterID[:]); actual != expected {
-		return api.Position{}, newCursorError("the cursor is from cluster %x, but this is cluster %x", actual, expected)
+	var encoded [cursorSize]byte
+	binary.BigEndian.PutUint64(encoded[:], prefix)
+	binary.BigEndian.PutUint64(encoded[cursorPrefixSize:], uint64(cursor.Sequence))
+	binary.BigEndian.PutUint32(encoded[cursorPrefixSize+8:], cursor.Index)
+	return hex.EncodeToString(encoded[:])
+}
+
+func (s *Server) parseCursor(text string) (streamCursor, error) {
+	encoded, err := hex.DecodeString(text)
+	if err != nil || len(encoded) != cursorSize {
+		return streamCursor{}, newCursorError("cursor is %.60q, expected the cursor of a stream event", text)
 	}
-	return api.Position{
-		Sequence: protocol.Sequence(binary.BigEndian.Uint64(cursor[cursorPrefixSize:])),
-		Index:    binary.BigEndian.Uint32(cursor[cursorPrefixSize+8:]),
-	}, nil
+	prefix := binary.BigEndian.Uint64(encoded)
+	difference := prefix ^ s.getCursorPrefix()
+	if difference > protocol.MaxMembers {
+		return streamCursor{}, newCursorError("the cursor is from cluster %016x, but this is cluster %016x", prefix, s.getCursorPrefix())
+	}
+	cursor := streamCursor{member: payment.NoMember}
+	cursor.Sequence = protocol.Sequence(binary.BigEndian.Uint64(encoded[cursorPrefixSize:]))
+	cursor.Index = binary.BigEndian.Uint32(encoded[cursorPrefixSize+8:])
+	if difference != 0 {
+		cursor.member = int(difference) - 1
+	}
+	return cursor, nil
 }
 
 func newCursorError(format string, arguments ...any) error {
@@ -49,23 +69,24 @@ func newCursorError(format string, arguments ...any) error {
 }
 
 // parseStart returns the first position that a stream call selects.
-func (s *Server) parseStart(parameters url.Values) (api.Position, error) {
+func (s *Server) parseStart(parameters url.Values) (streamCursor, error) {
 	if actual := parameters.Get("fingerprint"); parameters.Has("fingerprint") && !strings.EqualFold(actual, hex.EncodeToString(s.Committee.ClusterID[:])) {
-		return api.Position{}, newCursorError("the position is from cluster %.64q, but this is cluster %x", actual, s.Committee.ClusterID[:])
+		return streamCursor{}, newCursorError("the position is from cluster %.64q, but this is cluster %x", actual, s.Committee.ClusterID[:])
 	}
 	if parameters.Has("cursor") {
 		if parameters.Has("from_sequence") || parameters.Has("from_index") {
-			return api.Position{}, newInvalidError(errors.New("cursor cannot be combined with from_sequence or from_index"))
+			return streamCursor{}, newInvalidError(errors.New("cursor cannot be combined with from_sequence or from_index"))
 		}
 		return s.parseCursor(parameters.Get("cursor"))
 	}
 	sequence, sequenceError := parseInteger(parameters, "from_sequence", 1, 0, math.MaxInt64)
 	index, indexError := parseInteger(parameters, "from_index", 0, 0, math.MaxUint32)
 	if (sequence > 1 || index > 0) && !parameters.Has("fingerprint") {
-		return api.Position{}, newCursorError("from_sequence and from_index may be from another cluster; " +
+		return streamCursor{}, newCursorError("from_sequence and from_index may be from another cluster; " +
 			"send the cursor of an event instead, or add the fingerprint of the cluster that reported them")
 	}
-	return api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)}, cmp.Or(sequenceError, indexError)
+	position := api.Position{Sequence: protocol.Sequence(sequence), Index: uint32(index)}
+	return streamCursor{Position: position, member: int(s.Member)}, cmp.Or(sequenceError, indexError)
 }
 
 // checkStart refuses a position that no event of this cluster leads to, since a stream from there

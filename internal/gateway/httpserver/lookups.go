@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
@@ -89,8 +90,18 @@ func (s *Server) newAbsentError(selected *lookup) error {
 		message = "no recorded or pending payment has this UETR, but one may have executed: " +
 			"protocol version 1, in which this cluster began, stored a UETR only if it was the payment's ID, and a dated payment leaves " +
 			"the duplicate window; look the payment up by its ID, which is its TxId in pacs.008"
+	case len(s.Returns.Predecessors.ListIndexes()) > 0:
+		message += ", or a former owner of the member's accounts sent it before that window"
 	}
 	return newError(http.StatusNotFound, api.CodeNotFound, message)
+}
+
+// newOwnEntry returns the entry of a record from the outbox.
+func (s *Server) newOwnEntry(record *outgoingindex.Record) *query.Entry {
+	return &query.Entry{
+		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time),
+		Member: s.Member, Instruction: record.Instruction, Result: record.Result,
+	}
 }
 
 // servePayment looks up the payment that the request names, and responds with what describe makes of it.
@@ -100,19 +111,20 @@ func (s *Server) servePayment(ctx context.Context, x *exchange, describe func(*q
 		return err
 	}
 	found, err := s.findPayment(ctx, x, selected)
+	var entry *query.Entry
 	switch {
 	case err != nil:
 		return err
-	case found.State == dispatch.StateAbsent:
-		return s.newAbsentError(selected)
 	case found.State == dispatch.StatePending:
 		writeBody(x.writer, http.StatusAccepted, &api.Outcome{ID: found.PendingID, Result: api.Result{Status: api.StatusPending}})
 		return nil
-	}
-	record := found.Record
-	entry := &query.Entry{
-		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time),
-		Member: s.Member, Instruction: record.Instruction, Result: record.Result,
+	case found.State == dispatch.StateAbsent:
+		entry, err = s.findInheritedEntry(ctx, x.route.Term, selected)
+		if entry == nil {
+			return cmp.Or(err, s.newAbsentError(selected))
+		}
+	default:
+		entry = s.newOwnEntry(found.Record)
 	}
 	ordered, err := api.DecodeEntry(entry, s.Currency, s.Keyring)
 	if err != nil {

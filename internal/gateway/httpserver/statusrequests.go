@@ -64,10 +64,13 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 	case len(matches.Records) == 0:
 		status.outcome = s.explainAbsence(request)
 		if status.outcome.IsAbsent {
-			status.outcome, err = searchByMessageID(ctx, x.route.Term, request)
+			status.outcome, err = s.searchByMessageID(ctx, x.route.Term, request)
+		}
+		if err == nil {
+			err = s.reportInheritedStatus(ctx, x.route.Term, request, &status)
 		}
 	default:
-		err = s.reportRecord(ctx, request, matches.Records[0], &status)
+		err = s.reportEntry(ctx, request, s.newOwnEntry(matches.Records[0]), &status)
 	}
 	return status, err
 }
@@ -106,11 +109,9 @@ func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request
 	return matches, nil
 }
 
-// reportRecord gives status the outcome in record, if everything that request states is true of its payment.
-func (s *Server) reportRecord(ctx context.Context, request *iso20022.StatusRequest, record *outgoingindex.Record, status *transactionStatus) error {
-	saved, err := s.describeEntry(&query.Entry{
-		Sequence: record.Sequence, Index: record.Index, Time: protocol.Timestamp(record.Time), Member: s.Member, Instruction: record.Instruction, Result: record.Result,
-	})
+// reportEntry gives status the outcome in entry, if everything that request states is true of its payment.
+func (s *Server) reportEntry(ctx context.Context, request *iso20022.StatusRequest, entry *query.Entry, status *transactionStatus) error {
+	saved, err := s.describeEntry(entry)
 	if err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func (s *Server) reportRecord(ctx context.Context, request *iso20022.StatusReque
 		status.outcome.Uncertainty = iso20022.NewMismatch(mismatch)
 		return err
 	}
-	outcome := newOutcome(saved.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: record})
+	outcome := newOutcome(saved.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: dispatch.NewRecord(entry)})
 	status.outcome = iso20022.NewOutcome(&outcome)
 	status.setIdentifiers(saved.Transfer)
 	return nil

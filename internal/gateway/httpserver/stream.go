@@ -44,6 +44,8 @@ type selection struct {
 	// checkCaller returns an error once the caller's token has ended.
 	checkCaller func(context.Context) error
 	start       api.Position
+	// owner names the member in the cursors of the selection.
+	owner cursorOwner
 	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
 	isReserved bool
 	// omitsForeignRejections hides the reservations of other payers that ended without settling.
@@ -101,10 +103,10 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 	if err != nil {
 		return err
 	}
-	if err := s.checkStart(ctx, start, head); err != nil {
+	if err := s.checkStart(ctx, start.Position, head); err != nil {
 		return err
 	}
-	selected := &selection{Server: s, start: start, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
+	selected := &selection{Server: s, start: start.Position, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
 	selected.checkLiveness = s.checkReplicas
 	if addsDocuments {
 		selected.documents = s.newDocumentFormatter()
@@ -121,8 +123,10 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		selected.readEntries = waiting.ReadEntries
 		selected.existingSequence = head
 	} else if isIncoming || !canReadAll(ctx) || s.Reader.IsParticipant() {
-		selected.readEntries = s.Statements.NewPaymentReader(isIncoming).ReadEntries
 		selected.omitsForeignRejections = !canReadAll(ctx)
+		if err := selected.selectMemberPayments(start, isIncoming); err != nil {
+			return err
+		}
 	}
 	return serve(selected)
 }
@@ -135,15 +139,16 @@ func (s *Server) orderBarrier(ctx context.Context) (protocol.Sequence, error) {
 	return s.readHead(ctx)
 }
 
-// readHead orders a read without the paying session, which a stream must not take from another gateway.
+// readHead orders a read without the paying session, which a stream must not take from another gateway. The gateway then
+// knows each predecessor of the member.
 func (s *Server) readHead(ctx context.Context) (protocol.Sequence, error) {
-	reply, err := s.Client.Submit(ctx, payment.AppendReadPayer(nil))
+	_, head, err := s.Returns.Predecessors.OrderRead(ctx, s.Client, payment.AppendReadPayer(nil))
 	if err != nil {
 		return 0, err
 	}
 	// The keyring then finds every handover that precedes the call.
-	s.Reader.RaiseMinimumSequence(protocol.Sequence(reply.Sequence))
-	return protocol.Sequence(reply.Sequence), nil
+	s.Reader.RaiseMinimumSequence(head)
+	return head, nil
 }
 
 // selectPayment returns the payment in entry, or nil if entry holds none or precedes the start.
@@ -156,7 +161,7 @@ func (s *selection) selectPayment(ctx context.Context, entry *query.Entry) (*api
 		decodeEntry = api.DecodeReservedEntry
 	}
 	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
-	if s.omitsForeignRejections && ordered != nil && ordered.Member != s.Member && ordered.Status != payment.StatusSettled {
+	if s.omitsForeignRejections && ordered != nil && !s.isOwnPayer(ordered.Member) && ordered.Status != payment.StatusSettled {
 		return nil, err
 	}
 	if ordered == nil || s.documents == nil {
@@ -181,7 +186,7 @@ func (s *Server) getStreamPage(ctx context.Context, writer http.ResponseWriter, 
 		if err != nil && next == selected.start {
 			return err
 		}
-		writeBody(writer, http.StatusOK, &api.StreamPage{Payments: payments, Cursor: s.formatCursor(next), IsLast: next.Sequence > selected.existingSequence})
+		writeBody(writer, http.StatusOK, &api.StreamPage{Payments: payments, Cursor: selected.formatPosition(next), IsLast: next.Sequence > selected.existingSequence})
 		return nil
 	})
 }
@@ -309,7 +314,7 @@ func (s *Server) checkReplicas(ctx context.Context) error {
 }
 
 func (s *stream) newPositionEvent(eventType string, next api.Position) api.StreamEvent {
-	return api.StreamEvent{Type: eventType, NextSequence: next.Sequence, Cursor: s.formatCursor(next)}
+	return api.StreamEvent{Type: eventType, NextSequence: next.Sequence, Cursor: s.formatPosition(next)}
 }
 
 // writeEvents sends the selected payments of entries, then last.
@@ -325,7 +330,7 @@ func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last ap
 			err = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
 		}
 		if ordered != nil && err == nil {
-			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered, Cursor: s.formatCursor(ordered.GetNext())})
+			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered, Cursor: s.formatPosition(ordered.GetNext())})
 		}
 		if err != nil {
 			return err

@@ -13,9 +13,9 @@ import (
 // recordEncoder turns entries into the records of an index. It decodes each entry once, and reuses its buffers.
 type recordEncoder struct {
 	member protocol.MemberID
-	// includesReturns selects the returns that member made, besides the payments that it received.
-	includesReturns bool
-	keyCounts       keyCounter
+	// includesSent selects the payments and returns that member sent, besides the payments that it received.
+	includesSent bool
+	keyCounts    keyCounter
 
 	records []recordstore.Record
 	values  []byte
@@ -34,25 +34,33 @@ func (e *recordEncoder) encodeEntries(entries []query.Entry, day payment.Date) [
 	e.keys.text.Grow(typicalKeysSize * len(entries))
 	for index := range entries {
 		e.stored = record{entry: entries[index], day: day}
-		if !e.selectRecord() {
-			continue
+		if e.selectRecord() {
+			e.appendRecord()
 		}
-		valueStart, keyStart := len(e.values), len(e.keys.keys)
-		e.values = protocol.Append(e.values, &e.stored)
-		e.keys.addRecordKeys(&e.stored, &e.transfer)
-		e.records = append(e.records, recordstore.Record{Partition: recordstore.Partition(day), Value: e.values[valueStart:], Keys: e.keys.keys[keyStart:]})
+		if e.includesSent && e.stored.entry.Member == e.member && decodeSentInstruction(&e.stored.entry, &e.transfer) {
+			e.stored.keyMask = sentKeyMask
+			e.appendRecord()
+		}
 	}
 	return e.records
 }
 
-// selectRecord reports whether the index holds e.stored. If so, it sets e.transfer and the record's keyMask.
+// appendRecord appends e.stored to e.records.
+func (e *recordEncoder) appendRecord() {
+	valueStart, keyStart := len(e.values), len(e.keys.keys)
+	e.values = protocol.Append(e.values, &e.stored)
+	e.keys.addRecordKeys(&e.stored, &e.transfer)
+	e.records = append(e.records, recordstore.Record{Partition: recordstore.Partition(e.stored.day), Value: e.values[valueStart:], Keys: e.keys.keys[keyStart:]})
+}
+
+// selectRecord reports whether e.stored is a received payment or a return that the index holds. If so, it sets e.transfer and the record's keyMask.
 func (e *recordEncoder) selectRecord() bool {
 	creditorMember, _, isSettled := decodeSettledInstruction(&e.stored.entry, &e.transfer)
 	switch {
 	case !isSettled:
 		return false
 	case e.transfer.Purpose == payment.PurposeReturn:
-		return e.includesReturns && e.stored.entry.Member == e.member
+		return e.includesSent && e.stored.entry.Member == e.member
 	case e.transfer.Purpose != payment.PurposePayment || creditorMember != int(e.member):
 		return false
 	}

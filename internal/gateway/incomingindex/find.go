@@ -50,9 +50,26 @@ func (x *Index) WaitUntilCovered(ctx context.Context, last protocol.Sequence) er
 	return err
 }
 
-// visitRecords waits as WaitUntilCovered does. It then calls visit with the records of each key, until that reports isLast.
-// Calls for different keys are concurrent.
+// visitRecords is visitValues for the keys of settled payments, whose envelopes it opens.
 func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.Sequence, visit func(index int, settled *payment.SettledPayment) (isLast bool)) error {
+	var openError atomic.Pointer[error]
+	err := x.visitValues(ctx, keys, last, func(index int, value []byte) (isLast bool) {
+		settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
+		if err := settled.OpenEnvelope(x.Opener); err != nil {
+			openError.Store(&err)
+			return true
+		}
+		return visit(index, settled)
+	})
+	if failure := openError.Load(); failure != nil {
+		return *failure
+	}
+	return err
+}
+
+// visitValues waits as WaitUntilCovered does. It then calls visit with the encoded records of each key, until that reports
+// isLast. Calls for different keys are concurrent.
+func (x *Index) visitValues(ctx context.Context, keys []string, last protocol.Sequence, visit func(index int, value []byte) (isLast bool)) error {
 	store, err := x.waitForBlock(ctx, cmp.Or(x.retirement, last))
 	if err != nil {
 		return err
@@ -64,22 +81,13 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 	var visitMutex sync.RWMutex
 	result := make(chan error, 1)
 	readRecords := func() error {
-		var openError atomic.Pointer[error]
 		_, err := store.FindSelected(keys, func(index int, value []byte) (isSelected, isLast bool) {
-			settled, _, _ := decodeRecord(value) // The store has decoded it with listKeys.
-			if err := settled.OpenEnvelope(x.Opener); err != nil {
-				openError.Store(&err)
-				return false, true
-			}
 			visitMutex.RLock()
 			defer visitMutex.RUnlock()
-			return false, ctx.Err() != nil || visit(index, settled)
+			return false, ctx.Err() != nil || visit(index, value)
 		})
 		if errors.Is(err, outgoingindex.ErrUnusable) {
 			wait.Notify(x.demands)
-		}
-		if failure := openError.Load(); failure != nil {
-			err = *failure
 		}
 		return err
 	}

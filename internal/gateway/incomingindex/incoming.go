@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -55,7 +56,7 @@ type Config struct {
 	IsLoadingPaused func() bool
 	// FileSystem, unless it is nil, holds the records and their index in place of Directory.
 	FileSystem storage.FileSystem
-	// retirement is the last block of a former member, or 0. The index of a former member also holds its returns.
+	// retirement is the last block of a former member, or 0. The index of a former member also holds what it sent.
 	retirement protocol.Sequence
 }
 
@@ -63,8 +64,11 @@ type Config struct {
 type Index struct {
 	Config
 	// demands signals that target has increased, or that a lookup has found store unusable.
-	demands     chan struct{}
-	lookupSlots *semaphore.Weighted
+	demands      chan struct{}
+	lookupSlots  *semaphore.Weighted
+	creationTime time.Time
+	// retirementDay is the business day of block retirement, or nil until Run has read that.
+	retirementDay atomic.Pointer[payment.Date]
 	// These fields are used only by Run.
 	readErrorTimeout time.Duration
 	encoder          recordEncoder
@@ -85,7 +89,8 @@ func New(config Config) *Index {
 	return &Index{
 		Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups),
 		readErrorTimeout: recordstore.DefaultReadErrorTimeout,
-		encoder:          recordEncoder{member: config.Identity.Member, includesReturns: config.retirement != 0},
+		creationTime:     time.Now(),
+		encoder:          recordEncoder{member: config.Identity.Member, includesSent: config.retirement != 0},
 	}
 }
 
@@ -105,10 +110,16 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 			x.mutex.Lock()
 			failure := x.failure
 			x.mutex.Unlock()
-			return nil, errors.Join(fmt.Errorf("the index of incoming payments has reached block %d of %d; "+
-				"retry later, or name the original by sequence and index", cursor, last), failure)
+			return nil, errors.Join(x.newProgressError(cursor, last), failure)
 		}
 	}
+}
+
+func (x *Index) newProgressError(cursor, last protocol.Sequence) error {
+	if x.retirement != 0 {
+		return fmt.Errorf("the index of the payments of former member %d has reached block %d of %d; retry later", x.Identity.Member, cursor, last)
+	}
+	return fmt.Errorf("the index of incoming payments has reached block %d of %d; retry later, or name the original by sequence and index", cursor, last)
 }
 
 func (x *Index) publishStore(store *recordstore.Store, cursor protocol.Sequence) {
@@ -234,9 +245,13 @@ func (x *Index) closeStore() {
 	}
 }
 
-// encodeState returns the identity and then the cursor.
+// encodeState returns the format, the identity and then the cursor.
 func (x *Index) encodeState(cursor protocol.Sequence) []byte {
-	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "incoming 2 %s %d ", x.Identity.Cluster, x.Identity.Member), uint64(cursor))
+	format := "incoming 2"
+	if x.retirement != 0 {
+		format = "former member 1"
+	}
+	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "%s %s %d ", format, x.Identity.Cluster, x.Identity.Member), uint64(cursor))
 }
 
 func (x *Index) openStore(ctx context.Context) error {
@@ -291,6 +306,9 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 	if err != nil {
 		return err
 	}
+	if x.retirement != 0 {
+		x.retirementDay.Store(&found.Partition)
+	}
 	if found.Partition == 0 {
 		return x.appendPage(page{last: target})
 	}
@@ -323,11 +341,8 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	}
 	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
 	var appendErr error
-	scanEntries := source.ScanIncomingEntries
-	if x.encoder.includesReturns {
-		scanEntries = source.ScanEntries
-	}
-	if err := scanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
+	reader := source.NewPaymentReader(!x.encoder.includesSent)
+	if err := reader.ScanEntries(ctx, first, lastRead, func(entries []query.Entry) error {
 		if len(entries) == 0 {
 			return nil
 		}

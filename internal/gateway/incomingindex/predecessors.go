@@ -8,20 +8,28 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
 )
 
-const predecessorPollInterval = 10 * time.Second
+const (
+	predecessorPollInterval = 10 * time.Second
+	// version5PollInterval replaces it while a reassignment does not end the paying session, so that only the poll informs a term.
+	version5PollInterval = time.Second
+)
 
 // Predecessors holds an Index for each former member whose accounts the member owns. It is safe for concurrent use.
 type Predecessors struct {
 	config Config
 	// added passes each new index to Run. Its capacity is the number of possible members.
 	added chan *Index
+	// list holds the values of indexes. Each payment reads it, without the mutex.
+	list atomic.Pointer[[]*Index]
 
 	mutex    sync.Mutex
 	indexes  map[protocol.MemberID]*Index
@@ -36,15 +44,36 @@ func NewPredecessors(config Config) *Predecessors {
 	}
 }
 
-// ListIndexes returns the indexes of the known predecessors.
+// ListIndexes returns the indexes of the known predecessors. The caller must not modify the list.
 func (p *Predecessors) ListIndexes() []*Index {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return slices.Collect(maps.Values(p.indexes))
+	if list := p.list.Load(); list != nil {
+		return *list
+	}
+	return nil
 }
 
-// ListReads returns instructions of which one finds an unknown predecessor, if there is any.
-func (p *Predecessors) ListReads() [][]byte {
+// OrderRead orders the read instruction with connection, and returns its result and its block. ListIndexes then has every
+// predecessor of that block.
+func (p *Predecessors) OrderRead(ctx context.Context, connection *client.Client, instruction []byte) (encoded []byte, _ protocol.Sequence, _ error) {
+	for {
+		reads := p.listReads()
+		reply, err := connection.Submit(ctx, append(reads, instruction)...)
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, result := range reply.Results[:len(reads)] {
+			if err := p.AddResult(result); err != nil {
+				return nil, 0, err
+			}
+		}
+		if len(p.ListIndexes()) < len(reads) {
+			return reply.Results[len(reads)], protocol.Sequence(reply.Sequence), nil
+		}
+	}
+}
+
+// listReads returns instructions of which one finds an unknown predecessor, if there is any.
+func (p *Predecessors) listReads() [][]byte {
 	reads := [][]byte{payment.AppendReadPredecessor(nil, 0)}
 	for _, index := range p.ListIndexes() {
 		reads = append(reads, payment.AppendReadPredecessor(nil, uint16(index.Identity.Member)+1))
@@ -52,7 +81,7 @@ func (p *Predecessors) ListReads() [][]byte {
 	return reads
 }
 
-// AddResult takes the verified result of an instruction from ListReads. A predecessor stays one for as long as the member is active.
+// AddResult takes the verified result of an instruction from listReads. A predecessor stays one for as long as the member is active.
 func (p *Predecessors) AddResult(encoded []byte) error {
 	result, err := payment.DecodeResult(encoded)
 	member := protocol.MemberID(result.CreditorMember)
@@ -72,9 +101,13 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	}
 	index := New(config)
 	index.target, p.indexes[member] = config.retirement, index
+	p.list.Store(new(append(slices.Clip(p.ListIndexes()), index)))
 	p.added <- index
 	return nil
 }
+
+// GetRetirement returns the last block of the former member of the index.
+func (x *Index) GetRetirement() protocol.Sequence { return x.retirement }
 
 // findRetirement returns the last block in which member was active, or 0 if it still is.
 func findRetirement(epochs *protocol.Epochs, member protocol.MemberID) protocol.Sequence {
@@ -101,7 +134,7 @@ func (p *Predecessors) Run(ctx context.Context, reportFailure func(error)) {
 					reportFailure(errors.Join(slices.Collect(maps.Values(p.failures))...))
 				})
 			})
-		case <-time.After(predecessorPollInterval):
+		case <-time.After(p.getPollInterval()):
 			p.pollLedger(ctx)
 		case <-ctx.Done():
 			return
@@ -109,14 +142,22 @@ func (p *Predecessors) Run(ctx context.Context, reportFailure func(error)) {
 	}
 }
 
-// pollLedger starts an index before a return needs it. After a failure that return does, with an ordered read.
+func (p *Predecessors) getPollInterval() time.Duration {
+	if p.config.Reader.GetEpochs().Latest().Version < protocol.Version6 {
+		return version5PollInterval
+	}
+	return predecessorPollInterval
+}
+
+// pollLedger starts an index before a request needs it. After a failure that request does, with OrderRead.
 func (p *Predecessors) pollLedger(ctx context.Context) {
-	if committee := p.config.Reader.GetEpochs().Latest(); len(committee.ListActive()) == len(committee.Members) {
+	// No motion gives accounts to a participant.
+	if p.config.Reader.IsParticipant() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, followInterval)
 	defer cancel()
-	for _, read := range p.ListReads() {
+	for _, read := range p.listReads() {
 		if answer, err := p.config.Reader.QueryAgreedAnswer(ctx, read); err != nil || p.AddResult(answer) != nil {
 			return
 		}

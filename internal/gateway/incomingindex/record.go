@@ -43,11 +43,11 @@ func DecodeSettled(entry *query.Entry, day payment.Date) *payment.SettledPayment
 	}
 }
 
-// record is a value of the store: a payment that the member received, or a return that a former member made.
+// record is a value of the store: a payment that the member received, or a payment or return that a former member sent.
 type record struct {
 	entry query.Entry
 	day   payment.Date
-	// keyMask has a bit for each value of listIdentifiers that is a key.
+	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask.
 	keyMask uint8
 }
 
@@ -93,6 +93,10 @@ func (l *keyList) addKey(key []byte) {
 // addRecordKeys adds the keys of stored, whose decoded instruction is transfer. All kinds of identifier are in one key
 // space, so equal identifiers of a payment take one index entry.
 func (l *keyList) addRecordKeys(stored *record, transfer *payment.Instruction) {
+	if stored.keyMask == sentKeyMask {
+		l.keys = appendSentKeys(l.keys, transfer)
+		return
+	}
 	if transfer.Purpose == payment.PurposeReturn {
 		original := transfer.CopyOriginal()
 		l.keys = append(l.keys, getReturnsKey(original.Sequence, original.Index))
@@ -114,7 +118,13 @@ func listKeys(value []byte) ([]string, error) {
 	}
 	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(instruction)
-	if _, _, isSettled := decodeSettledInstruction(&stored.entry, instruction); !isSettled {
+	var isValid bool
+	if stored.keyMask == sentKeyMask {
+		isValid = decodeSentInstruction(&stored.entry, instruction)
+	} else {
+		_, _, isValid = decodeSettledInstruction(&stored.entry, instruction)
+	}
+	if !isValid {
 		return nil, errNotSettled
 	}
 	var list keyList

@@ -22,24 +22,15 @@ type ledgerView struct {
 func (v *ledgerView) hasExpired(date payment.Date) bool { return date != 0 && date < v.cutoff }
 
 func (e *execution) readLedgerView(ctx context.Context) (*ledgerView, error) {
-	for {
-		reads := e.Predecessors.ListReads()
-		reply, err := e.Client.Submit(ctx, append(reads, payment.AppendReadDay(nil, 0))...)
-		if err != nil {
-			return nil, err
-		}
-		calendar, err := payment.DecodeResult(reply.Results[len(reads)])
-		for _, result := range reply.Results[:len(reads)] {
-			err = errors.Join(err, e.Predecessors.AddResult(result))
-		}
-		view := &ledgerView{
-			sequence: protocol.Sequence(reply.Sequence), firstDay: calendar.Partition, cutoff: calendar.Cutoff, today: calendar.Today,
-			predecessors: e.Predecessors.ListIndexes(),
-		}
-		if err != nil || len(view.predecessors) < len(reads) {
-			return view, err
-		}
+	encoded, sequence, err := e.Predecessors.OrderRead(ctx, e.Client, payment.AppendReadDay(nil, 0))
+	if err != nil {
+		return nil, err
 	}
+	calendar, err := payment.DecodeResult(encoded)
+	return &ledgerView{
+		sequence: sequence, firstDay: calendar.Partition, cutoff: calendar.Cutoff, today: calendar.Today,
+		predecessors: e.Predecessors.ListIndexes(),
+	}, err
 }
 
 func (r *submission) setRefusal(reason payment.Reason) {

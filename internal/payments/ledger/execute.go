@@ -201,6 +201,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	if instruction.Kind == payment.KindQueryLiquidity {
 		return ledger.state.queryLiquidity(caller.Member, instruction.Sequence), nil
 	}
+	if subject, isValid := payment.DecodeLiquidityLookup(query); isValid {
+		return payment.EncodeLiquidityListing(ledger.state.lookUpLiquidity(caller.Member, subject)), nil
+	}
 	if reservationQuery, isValid := payment.DecodeReservationQuery(query); isValid {
 		return ledger.state.queryReservations(caller.Member, reservationQuery), nil
 	}

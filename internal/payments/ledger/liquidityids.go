@@ -14,6 +14,12 @@ const MaxLiquidityRecords = 1 << 14
 // shortHash is a prefix of a SHA-256 hash.
 type shortHash [16]byte
 
+// The domains of the hashes in liquidityRecord.Keys.
+const (
+	idHashDomain   = "id "
+	uetrHashDomain = "uetr "
+)
+
 // rejectionFlag is set in liquidityRecord.Owner of a rejected transfer, whose other bits hold the reason.
 const rejectionFlag = 1 << 15
 
@@ -79,10 +85,10 @@ func computeShortHash(domain string, data []byte) shortHash {
 
 func newLiquidityRecord(agent int, transfer *payment.Instruction) *liquidityRecord {
 	content, _ := payment.AppendTransfer(make([]byte, 0, 256), transfer.CopyTransfer()) // A decoded transfer is valid.
-	id := computeShortHash("id ", transfer.ID)
+	id := computeShortHash(idHashDomain, transfer.ID)
 	record := &liquidityRecord{Keys: [...]shortHash{id, id}, Content: computeShortHash("", content), Agent: uint16(agent), Date: transfer.Date}
 	if len(transfer.UETR) > 0 {
-		record.Keys[1] = computeShortHash("uetr ", transfer.UETR)
+		record.Keys[1] = computeShortHash(uetrHashDomain, transfer.UETR)
 	}
 	return record
 }

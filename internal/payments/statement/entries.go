@@ -11,7 +11,7 @@ import (
 	"mirova.example/viewsync/internal/support/pipeline"
 )
 
-// pageQueueLength is the number of pages that ScanEntries reads ahead.
+// pageQueueLength is the number of pages that scanBookings reads ahead.
 const pageQueueLength = 2
 
 // PaymentReader reads the ordered payments of the member of a Source's index: from the index where it can, and
@@ -138,7 +138,7 @@ func (r *PaymentReader) selectEntries(extracts []extract) (selected page, err er
 		for index := 0; index < len(extracts) && err == nil; index++ {
 			entries, err = decodeEntries(entries, extracts[index].entries[current.number])
 		}
-		selected.entries = mergeEntries(selected.entries, entries)
+		selected.entries = MergeEntries(selected.entries, entries)
 	}
 	selected.next = extracts[len(extracts)-1].last + 1
 	return selected, err
@@ -159,7 +159,7 @@ func (r *PaymentReader) readIndex(ctx context.Context, first, last protocol.Sequ
 		last = min(last, current.blocks.last)
 	}
 	for index := range r.partitions {
-		selected.entries = mergeEntries(selected.entries, r.partitions[index].takeEntries(first, last))
+		selected.entries = MergeEntries(selected.entries, r.partitions[index].takeEntries(first, last))
 	}
 	selected.next = last + 1
 	return selected, true, nil
@@ -222,8 +222,8 @@ func (p *partitionReader) takeEntries(first, last protocol.Sequence) []query.Ent
 	return taken
 }
 
-// mergeEntries merges two lists that are in order.
-func mergeEntries(left, right []query.Entry) []query.Entry {
+// MergeEntries merges two lists that are in order.
+func MergeEntries(left, right []query.Entry) []query.Entry {
 	if len(left) == 0 {
 		return right
 	}
@@ -237,18 +237,13 @@ func mergeEntries(left, right []query.Entry) []query.Entry {
 	return append(append(merged, left...), right...)
 }
 
-// ScanEntries calls consume, in order, with the settled transfers of the blocks first through last that debit or
-// credit the member of s.Index. Each call has whole blocks.
-func (s *Source) ScanEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
-	return s.scanBookings(ctx, first, last, func(entries []query.Entry, _ protocol.Sequence) error { return consume(entries) })
+// ScanEntries calls consume, in order, with the selected payments of the blocks first through last. Each call has whole blocks.
+func (r *PaymentReader) ScanEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
+	return r.scanPages(ctx, first, last, func(selected page) error { return consume(selected.entries) })
 }
 
-// ScanIncomingEntries is ScanEntries for the transfers that credit the member. It decodes no instruction.
-func (s *Source) ScanIncomingEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
-	return s.NewPaymentReader(true).scanPages(ctx, first, last, func(selected page) error { return consume(selected.entries) })
-}
-
-// scanBookings is ScanEntries with the block after those of each call.
+// scanBookings calls consume, in order, with the settled transfers of the blocks first through last that debit or credit
+// the member of s.Index. Each call has whole blocks, and next follows them.
 func (s *Source) scanBookings(ctx context.Context, first, last protocol.Sequence, consume func(entries []query.Entry, next protocol.Sequence) error) error {
 	return pipeline.Run(ctx, pageQueueLength, func(ctx context.Context, emit func(page) error) error {
 		decoder := entryDecoder{member: s.Index.member}

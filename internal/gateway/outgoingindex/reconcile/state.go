@@ -17,6 +17,8 @@ type State struct {
 	Index    uint32
 	// Payer is the result of payment.AppendReadPayer.
 	Payer payment.Result
+	// HasPredecessor means that the member owns the accounts of a former member.
+	HasPredecessor bool
 	// keys holds the result of payment.AppendReadKey for each key of the member.
 	keys map[protocol.KeyID]payment.Result
 	// partitions holds the result of payment.AppendReadPartition for each live partition.
@@ -79,7 +81,7 @@ func readDays(ctx context.Context, session *client.Session, keys []protocol.KeyI
 	for _, day := range days {
 		instructions = append(instructions, payment.AppendReadPartition(nil, day))
 	}
-	call, err := session.Send(ctx, instructions)
+	call, err := session.Send(ctx, append(instructions, payment.AppendReadPredecessor(nil, 0)))
 	if err != nil {
 		return nil, err
 	}
@@ -88,15 +90,20 @@ func readDays(ctx context.Context, session *client.Session, keys []protocol.KeyI
 		return nil, err
 	}
 	var results []payment.Result
-	for _, encoded := range reply.Results[len(prefix):] {
+	for _, encoded := range reply.Results[len(prefix):len(instructions)] {
 		result, err := payment.DecodeResult(encoded)
 		if err != nil || result.Reason != payment.ReasonNone {
 			return nil, fmt.Errorf("the ledger answered a read of the member's state with %x", encoded)
 		}
 		results = append(results, result)
 	}
+	predecessor, err := payment.DecodeResult(reply.Results[len(instructions)])
+	if err != nil {
+		return nil, err
+	}
 	state := &State{
-		Sequence: protocol.Sequence(reply.Sequence), Index: uint32(reply.Index), Payer: results[0],
+		HasPredecessor: predecessor.Reason == payment.ReasonNone,
+		Sequence:       protocol.Sequence(reply.Sequence), Index: uint32(reply.Index), Payer: results[0],
 		keys: make(map[protocol.KeyID]payment.Result), partitions: make(map[payment.Date]payment.Result),
 	}
 	for index, key := range keys {

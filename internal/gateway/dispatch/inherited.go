@@ -1,0 +1,126 @@
+package dispatch
+
+// A member that owns the accounts of a former member executes no payment again that this predecessor has sent. The two may be
+// different firms, so a payment ID alone does not make two payments the same. See journal/successor-ids.md.
+
+import (
+	"context"
+	"slices"
+
+	"mirova.example/viewsync/internal/gateway/incomingindex"
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// NewRecord returns the record of an executed transfer. It shares the memory of entry.
+func NewRecord(entry *query.Entry) *outgoingindex.Record {
+	return &outgoingindex.Record{Sequence: entry.Sequence, Index: entry.Index, Time: int64(entry.Time), Instruction: entry.Instruction, Result: entry.Result}
+}
+
+// findInheritedHolders sets inherited of each of rows. The payments of a predecessor never change, so this precedes the queue,
+// and a wait for an index delays no other request.
+func (t *Term) findInheritedHolders(ctx context.Context, rows []Row) error {
+	cutoff := t.GetCutoff()
+	for _, index := range t.config.Predecessors.ListUnexpired(cutoff) {
+		if err := t.searchPredecessor(ctx, index, rows, cutoff); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// tryFindInheritedHolders is findInheritedHolders that waits for no index, and reports whether it has succeeded.
+func (t *Term) tryFindInheritedHolders(ctx context.Context, rows []Row) bool {
+	for _, index := range t.config.Predecessors.ListUnexpired(t.GetCutoff()) {
+		needsIndex := slices.ContainsFunc(rows, func(row Row) bool { return row.needsIndex(index) })
+		if needsIndex && !index.IsComplete() {
+			return false
+		}
+	}
+	return t.findInheritedHolders(ctx, rows) == nil
+}
+
+func (r *Row) needsIndex(index *incomingindex.Index) bool {
+	return r.kind == payment.KindTransfer && !r.isLiquidity && !index.CanBypass(r.date)
+}
+
+func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index, rows []Row, cutoff payment.Date) error {
+	var subjects []payment.Subject
+	var subjectRows []*Row
+	for offset := range rows {
+		row := &rows[offset]
+		if !row.needsIndex(index) {
+			continue
+		}
+		for _, subject := range row.subjects {
+			subjects = append(subjects, subject)
+			subjectRows = append(subjectRows, row)
+		}
+	}
+	if len(subjects) == 0 {
+		return nil
+	}
+	entries, err := index.FindSent(ctx, subjects, cutoff)
+	if err != nil {
+		return err
+	}
+	for offset, entry := range entries {
+		row := subjectRows[offset]
+		if entry == nil || row.matchesRecord(row.inherited) {
+			continue
+		}
+		record, err := t.config.Reads.openRecord(NewRecord(entry))
+		if err != nil {
+			return err
+		}
+		switch {
+		case subjects[offset].Kind == payment.SubjectPaymentID && !row.resemblesRecord(record):
+		case record.IsReserved():
+			// The ledger reports the outcome of a reservation only to its payer.
+			row.refusal = payment.ReasonDuplicateID
+		default:
+			row.inherited = record
+		}
+	}
+	return nil
+}
+
+// resemblesRecord reports whether the row, which has the ID of record, may be a resend of that payment, possibly with a
+// correction. A return must have the same original. A payment must have the same debtor, and the same creditor or amount.
+func (r *Row) resemblesRecord(record *outgoingindex.Record) bool {
+	if r.matchesRecord(record) {
+		return true
+	}
+	recorded := DecodeTransfer(record)
+	if r.data == nil {
+		// The predecessor's own return may be why the gateway refuses this one.
+		return recorded.Purpose == payment.PurposeReturn
+	}
+	submitted := r.DecodeTransfer()
+	switch {
+	case submitted.Purpose != recorded.Purpose:
+		return false
+	case submitted.Purpose == payment.PurposeReturn:
+		return submitted.Original.Sequence == recorded.Original.Sequence && submitted.Original.Index == recorded.Original.Index
+	}
+	return mayBeSameAccount(recorded.Debtor, submitted.Debtor) &&
+		(mayBeSameAccount(recorded.Creditor, submitted.Creditor) || recorded.Amount == submitted.Amount)
+}
+
+// mayBeSameAccount accepts a bank code for recorded, which is what remains of an IBAN in an envelope that cannot be opened.
+func mayBeSameAccount(recorded, submitted string) bool {
+	submitted = payment.NormalizeAccountID(submitted)
+	return payment.NormalizeAccountID(recorded) == submitted || payment.IsPlaceholderOf(recorded, submitted)
+}
+
+// applyInherited makes row.inherited the holder, unless the member's own holder is at least as good a match.
+func (h *rowHistory) applyInherited(row *Row) {
+	if row.inherited == nil {
+		return
+	}
+	if h.holder == nil || row.matchesRecord(row.inherited) && !row.matchesRecord(h.holder) {
+		h.holder = row.inherited
+		h.isIDHeld = false
+	}
+}

@@ -1,0 +1,140 @@
+package incomingindex
+
+// The index of a former member also stands in for its outbox, within the duplicate window. See journal/successor-ids.md.
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// sentKeyMask is the keyMask of a record whose keys are those of appendSentKeys.
+const sentKeyMask = 1 << 7
+
+// The keys of sent payments begin with control characters, which no identifier contains.
+const (
+	sentIDPrefix          = "\x01"
+	sentUETRPrefix        = "\x02"
+	sentTransactionPrefix = "\x03"
+)
+
+// maxTransactionMatches suffices to show that a transaction ID is ambiguous.
+const maxTransactionMatches = 2
+
+// laterDateDelay is how long an incomplete index delays payments that are dated after its member's last day.
+const laterDateDelay = 10 * time.Second
+
+// decodeSentInstruction decodes entry into instruction, and reports whether it is a payment or return that has used up its ID.
+// The ledger itself holds the IDs of fundings and defundings.
+func decodeSentInstruction(entry *query.Entry, instruction *payment.Instruction) bool {
+	result, err := payment.DecodeResult(entry.Result)
+	if err != nil || !result.IsRecorded() || instruction.Interpret(entry.Instruction) != nil {
+		return false
+	}
+	return instruction.Kind == payment.KindTransfer && !instruction.Purpose.IsLiquidity()
+}
+
+func getSentKey(subject payment.Subject) string {
+	if subject.Kind == payment.SubjectUETR {
+		return sentUETRPrefix + subject.Text
+	}
+	return sentIDPrefix + payment.CleanPaymentID(subject.Text)
+}
+
+func appendSentKeys(keys []string, transfer *payment.Instruction) []string {
+	keys = append(keys, getSentKey(payment.Subject{Kind: payment.SubjectPaymentID, Text: string(transfer.ID)}))
+	if len(transfer.UETR) > 0 {
+		keys = append(keys, getSentKey(payment.Subject{Kind: payment.SubjectUETR, Text: string(transfer.UETR)}))
+	}
+	if transactionID := outgoingindex.GetSecondaryTransactionID(transfer); transactionID != "" {
+		keys = append(keys, sentTransactionPrefix+transactionID)
+	}
+	return keys
+}
+
+// decodeSentEntry returns the entry in value, or nil if that executed before cutoff. It shares no memory with value.
+func decodeSentEntry(value []byte, cutoff payment.Date) *query.Entry {
+	var stored record
+	_ = protocol.Decode(bytes.Clone(value), &stored) // The store has decoded it with listKeys.
+	if stored.day < cutoff {
+		return nil
+	}
+	return &stored.entry
+}
+
+// ListUnexpired returns the indexes whose members may have sent a payment from cutoff on. It is free without predecessors.
+func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
+	for _, index := range p.ListIndexes() {
+		if day := index.retirementDay.Load(); day == nil || *day >= cutoff {
+			unexpired = append(unexpired, index)
+		}
+	}
+	return unexpired
+}
+
+// CanBypass reports whether a payment with date need not wait for the index, whose build may take hours or lack a block.
+// A payment that is dated after the former member's last day is no copy of one of its payments.
+func (x *Index) CanBypass(date payment.Date) bool {
+	day := x.retirementDay.Load()
+	return day != nil && date > *day && time.Since(x.creationTime) > laterDateDelay && !x.IsComplete()
+}
+
+// FindSent returns, for each subject, the latest outcome of a payment with that identifier which the former member sent from
+// cutoff on, or nil. A payment that was reserved when the member left has only that outcome. It first waits as WaitUntilCovered does.
+func (x *Index) FindSent(ctx context.Context, subjects []payment.Subject, cutoff payment.Date) ([]*query.Entry, error) {
+	keys := make([]string, len(subjects))
+	for index, subject := range subjects {
+		keys[index] = getSentKey(subject)
+	}
+	entries := make([]*query.Entry, len(subjects))
+	err := x.visitValues(ctx, keys, x.retirement, func(index int, value []byte) (isLast bool) {
+		entries[index] = SelectLater(entries[index], decodeSentEntry(value, cutoff))
+		return false
+	})
+	return entries, err
+}
+
+// SelectLater returns the entry with the later position. Either may be nil.
+func SelectLater(first, second *query.Entry) *query.Entry {
+	if first == nil || second != nil && getPosition(first).Compare(getPosition(second)) < 0 {
+		return second
+	}
+	return first
+}
+
+func getPosition(entry *query.Entry) payment.Position {
+	return payment.Position{Sequence: uint64(entry.Sequence), Index: entry.Index}
+}
+
+// FindSentTransaction is FindSent for the payments that have transactionID as their ID or as their transaction ID, and that
+// satisfy isSelected. It returns at least two if there are several.
+func (x *Index) FindSentTransaction(ctx context.Context, transactionID string, cutoff payment.Date, isSelected func(*query.Entry) bool) ([]*query.Entry, error) {
+	subjects := []payment.Subject{{Kind: payment.SubjectPaymentID, Text: transactionID}}
+	err := x.visitValues(ctx, []string{sentTransactionPrefix + transactionID}, x.retirement, func(_ int, value []byte) (isLast bool) {
+		entry := decodeSentEntry(value, cutoff)
+		if entry == nil || !isSelected(entry) {
+			return false
+		}
+		var transfer payment.Instruction
+		decodeSentInstruction(entry, &transfer)
+		// The reservation and the decision of one payment have a record each.
+		if subject := (payment.Subject{Kind: payment.SubjectPaymentID, Text: string(transfer.ID)}); !slices.Contains(subjects, subject) {
+			subjects = append(subjects, subject)
+		}
+		return len(subjects) > maxTransactionMatches
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries, err := x.FindSent(ctx, subjects, cutoff)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(entries, func(entry *query.Entry) bool { return entry == nil || !isSelected(entry) }), nil
+}

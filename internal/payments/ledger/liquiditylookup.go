@@ -1,0 +1,24 @@
+package ledger
+
+import "mirova.example/viewsync/payment"
+
+// lookUpLiquidity returns the response to payment.AppendLiquidityLookup for member. The identifiers of fundings are not those
+// of any other member than the agent, so no other learns of them.
+func (s *state) lookUpLiquidity(member int, subject payment.Subject) (listing payment.LiquidityListing) {
+	if !s.directory.members[member].IsAgent {
+		return listing
+	}
+	domain := idHashDomain
+	if subject.Kind == payment.SubjectUETR {
+		domain = uetrHashDomain
+	}
+	key := computeShortHash(domain, []byte(subject.Text))
+	// No bound of evicted dates covers this date, so only the filters decide whether the identifier may be evicted.
+	candidate := &liquidityRecord{Keys: [...]shortHash{key, key}, Agent: uint16(member), Date: payment.CurrentDay}
+	if held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); held != nil {
+		listing.Positions = []payment.LiquidityPosition{{Sequence: held.Execution.Sequence, Index: held.Execution.Index}}
+	} else {
+		listing.HasEvicted = s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff)
+	}
+	return listing
+}

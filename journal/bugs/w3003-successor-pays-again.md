@@ -1,0 +1,11 @@
+# W3003: a successor paid again what its predecessor had paid
+
+- **Found by** an independent trial as a member bank, and an independent check of recorded client histories.
+- **Symptom.** After the move from participant to replica, a resent payment settled twice, and the stored cursor skipped unread payments. A new settlement agent's lookup
+  gave the final 404 for a funding whose resend it reported as settled.
+- **Cause.** Submissions, lookups and streams read only the payments of the gateway's own member number.
+- **Fix.** They continue among the predecessors' payments. [The design](../successor-ids.md) has the options and what remains.
+- **Cost.** A successor's payments wait until its gateway has indexed the predecessor, and then take a second index lookup for one duplicate window. An index of a former member
+  from v0.5.0 is rebuilt once. A gateway of v0.5.0 refuses a successor's cursors that precede the removal.
+- **Wrong guess.** The poll for predecessors seemed to start the index early. It ran only in a cluster that had retired a replica, so never after the removal of a participant.
+- **Tests.** `TestParticipantMovesToAReplicaWithoutPayingTwice`, and those of `internal/gateway/inherited_ids_test.go`.

@@ -1,0 +1,53 @@
+# What a successor knows of its predecessor's payments
+
+**Problem.** Payment IDs, outboxes and streams belong to a member number, and `reassign-accounts` moves only accounts ([W3003](bugs/w3003-successor-pays-again.md)).
+The successor may be the same firm, whose programs resend, or another firm, whose IDs may collide with the predecessor's.
+
+## Where the IDs come from
+
+| Option | Why not, or why |
+|---|---|
+| The ledger moves the predecessor's partitions to the successor | A partition is one running hash, so two cannot be merged, and colliding IDs would have two holders in one outbox |
+| A second outbox, rebuilt for the predecessor's keys | The ledger tells a member only its own digests. Undated payments need every old block, so one offline block would stop the successor for good |
+| **The index of the predecessor's incoming payments also holds what it sent** | It already reads those blocks, expires with the window, and has each reservation's decision |
+
+The price is that an undated payment of the predecessor is remembered only for the window. Keeping those records longer on the gateways that happened to index them
+would make two gateways of one member answer differently.
+
+A predecessor's payments never change, so a request searches them before it enters the queue. The dispatcher's ordering argument is untouched, and a slow index ends no term.
+A member without predecessors pays one atomic load for each request, and one more read in each claim and each start of a stream.
+
+## Which payments are the same
+
+An ID alone refuses another firm's ordinary payments, and equal content alone pays a resend whose date or reference has changed. The rule in between refuses the same UETR, or
+the same ID and debtor with the same creditor or amount. A lookup has only the ID. It orders its record first, so it still fences the successor's own payment, and then reports the
+predecessor's payment with its `member`.
+
+## Learning of the motion
+
+A read in every request would cost every member, and would report the motion only after the payment beside it had executed. From protocol version 6 the motion ends the successor's
+paying session, and each claim reads the predecessors. Under version 5, whose rules are fixed, gateways poll each second, and the manual has the operator restart them.
+
+## While the index is built
+
+Waiting is safe, but the build takes hours in a busy cluster, and cannot end while a block is offline. Nothing tells a gateway which of its accounts are inherited, and a
+bank code can be mapped to another account, so the debtor cannot exempt a payment. A date after the predecessor's last day can: such a payment is no copy. It still waits for the first
+10 s, so that a resend with a new date is caught wherever the build is quick.
+
+## Cursors
+
+A cursor had no member, and gateways of v0.5.0 must go on accepting those of upgraded ones. So only a successor states a member, in the bytes of the cluster's prefix, and only up to
+its predecessors' last block. A cursor without one is the predecessor's if it is older than the successor's admission. Otherwise either guess is wrong for somebody: one skips
+payments, and the other delivers payments that another firm has already credited. The gateway refuses it, and names both replacements.
+
+## Earlier settlement agents
+
+The ledger holds hashes of their IDs, but its read needs the whole transfer. Reading all 16,384 positions from history would fail every lookup of the agent once one block is offline.
+A new query finds the position by ID or UETR, so only a hit reads a block. A query is no execution rule, so it works under version 5 on upgraded replicas. It adds one query of f+1 replicas
+to each fenced 404 of a member with a replica.
+
+## What remains
+
+- A resend or a cursor that reaches the new gateway before the motion. That gateway cannot know that the accounts will be its own.
+- A payment that was still reserved in the last block of a removed voter or observer gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks.
+- A cursor that is unread across two reassignments gets the payments of its own member and of the last owner, and not those of the owner in between. The ledger stores only the last owner.
