@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -17,4 +18,12 @@ func TestPolledConnectionSkipsLineBreaksAfterABody(t *testing.T) {
 	}
 	polled.sendText(polled.formatRequest("GET "+api.PaymentsPath+"/p-0", ""))
 	polled.requireResponse(http.StatusOK, "settled")
+}
+
+func TestPolledConnectionAppliesTheMarksOfABatchSequence(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	polled := cluster.startPayer().openPolledConnection(1)
+	polled.sendText(strings.Replace(polled.formatPayment("", "marked", "1"), "\r\n", "\r\n"+api.BatchSequenceHeader+": 1.AQ\r\n", 1))
+	polled.requireResponse(http.StatusConflict, "")
+	cluster.requireTotalPaid(100)
 }

@@ -17,6 +17,7 @@ Reading the libraries showed more instances, whose sizes are estimates:
 | A certificate with thousands of names, before the proof of its key | 50 times the input | 2 KiB on the peer and client ports. At a gateway, 32 KiB in all and 8 KiB outside the verified chain |
 | An incomplete handshake message after the handshake, or HTTP/2 pings whose responses are not read, with a token | 0.5 to 1 MiB | A pool for admitted connections. The poller closes a connection after 24 KiB without plaintext |
 | `{"decisions":[{},{},...` and the same for accounts | 14 to 21 MiB for a request | Decoding stops one element beyond the limit |
+| Concurrent lists of the members and day reports | Megabytes with thousands of participants | 32 at once, until the response is encoded |
 | Thousands of stacks raised the collector's headroom to 100% | Twice the live heap | The headroom shrinks to 25% as the heap nears half of the memory limit |
 
 ## The pools

@@ -14,6 +14,9 @@ import (
 
 // A request and its response each carry a code that is keyed with the credential of the term. The credential itself is not
 // sent, since without TLS any program may listen on the payer's address.
+// AuthenticatorHeader makes IsFromStandby true.
+const AuthenticatorHeader = authenticatorHeader
+
 const (
 	peerHeaderPrefix    = "Viewsync-Peer-"
 	nonceHeader         = peerHeaderPrefix + "Nonce"

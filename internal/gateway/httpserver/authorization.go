@@ -50,7 +50,6 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		return nil, refuseCaller(writer, err)
 	}
 	writer.tokenName, writer.caller = caller.TokenName, caller
-	writer.responses = s.batchResponses
 	if err := admitConnection(writer, request); err != nil {
 		return nil, err
 	}
@@ -136,8 +135,7 @@ func isReadAnswer(writer http.ResponseWriter, status int) bool {
 // loggedWriter logs a call when its answer begins, so that a stream is in the log while it is open.
 type loggedWriter struct {
 	http.ResponseWriter
-	log *access.Log
-	// responses is nil until the token has been accepted, before which no response is large.
+	log       *access.Log
 	responses *unsentResponses
 	request   *http.Request
 	start     time.Time
@@ -169,7 +167,7 @@ func (w *loggedWriter) WriteHeader(status int) {
 // Write charges a large response of a stated size to responses. Those of unknown size have slots, and are written in parts.
 func (w *loggedWriter) Write(data []byte) (int, error) {
 	w.logCall(http.StatusOK)
-	if w.responses == nil || len(data) <= maxUnchargedResponseSize || w.Header().Get("Content-Length") == "" {
+	if len(data) <= maxUnchargedResponseSize || w.Header().Get("Content-Length") == "" {
 		return w.writeParts(data)
 	}
 	if connection := listener.GetTCPConnection(w.request.Context()); connection != nil {

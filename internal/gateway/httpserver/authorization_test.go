@@ -40,7 +40,7 @@ func TestRevocationEndsTheAnswerOfARead(t *testing.T) {
 	content := make([]byte, 1<<20)
 	recordAnswer := func(method string, write func(http.ResponseWriter)) *httptest.ResponseRecorder {
 		recorder := httptest.NewRecorder()
-		write(&loggedWriter{ResponseWriter: recorder, log: accessLog, request: httptest.NewRequest(method, "/", nil), ctx: t.Context(), caller: accepted})
+		write(&loggedWriter{ResponseWriter: recorder, log: accessLog, responses: &unsentResponses{maxSize: responseBudget}, request: httptest.NewRequest(method, "/", nil), ctx: t.Context(), caller: accepted})
 		return recorder
 	}
 	writeWhole := func(writer http.ResponseWriter) { writeContent(writer, http.StatusOK, "text/plain", content) }

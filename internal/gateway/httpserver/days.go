@@ -43,7 +43,12 @@ func (s *Server) readOpenDay(ctx context.Context) (*payment.Day, error) {
 		if err != nil {
 			return nil, err
 		}
-		if day, err := dayreport.QueryDay(ctx, s.Reader, payment.CurrentDay, result.Today); err != nil || day.GetDigest() == result.Digest {
+		var day *payment.Day
+		err = s.listingWorkers.RunTask(ctx, func() (err error) {
+			day, err = dayreport.QueryDay(ctx, s.Reader, payment.CurrentDay, result.Today)
+			return err
+		})
+		if err != nil || day.GetDigest() == result.Digest {
 			return day, err
 		}
 	}
@@ -77,17 +82,18 @@ func (s *Server) getDayReport(ctx context.Context, writer http.ResponseWriter, r
 	case date < result.Partition:
 		return newError(http.StatusNotFound, api.CodeNotFound, fmt.Sprintf("%s is before the first business day, %s", date, result.Partition))
 	}
-	day, err := dayreport.QueryDay(ctx, s.Reader, date, result.Today)
-	if err != nil {
-		return err
-	}
-	if day.IsExpired() {
-		return newError(http.StatusNotFound, api.CodeNotFound, statement.NewExpiredDayError(date).Error())
-	}
-	attestation, err := s.Reader.CollectAttestations(ctx, entry)
-	if err != nil {
-		return fmt.Errorf("collect attestations: %w", err)
-	}
-	writeBody(writer, http.StatusOK, dayreport.New(s.Committee.ClusterID, day, attestation, s.Currency))
-	return nil
+	return s.serveListing(ctx, writer, func() (any, error) {
+		day, err := dayreport.QueryDay(ctx, s.Reader, date, result.Today)
+		if err != nil {
+			return nil, err
+		}
+		if day.IsExpired() {
+			return nil, newError(http.StatusNotFound, api.CodeNotFound, statement.NewExpiredDayError(date).Error())
+		}
+		attestation, err := s.Reader.CollectAttestations(ctx, entry)
+		if err != nil {
+			return nil, fmt.Errorf("collect attestations: %w", err)
+		}
+		return dayreport.New(s.Committee.ClusterID, day, attestation, s.Currency), nil
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/support/recovery"
@@ -25,6 +26,7 @@ func (s *Server) newPoller() (*poller.Poller, error) {
 	recordCall := s.metrics.newCallRecorder(single.pattern)
 	return poller.New(poller.Config{
 		Path: api.PaymentsPath, HeaderNames: []string{"Authorization", api.FenceHeader, api.BatchSequenceHeader, api.BusinessDayHeader},
+		UnsupportedPrefixes: []string{election.AuthenticatorHeader}, MaxHeaderFields: maxHeaderFields,
 		MaxHeaderSize: maxHeaderSize, MaxBodySize: maxBodySize, IdleTimeout: idleTimeout, WriteTimeout: transferTimeout,
 		GetNextReadTime: s.getNextReadTime, WaitForProcessor: s.idleGate.Wait,
 		ServeGroup: func(ctx context.Context, requests *poller.Group) {
@@ -97,7 +99,8 @@ func (g *paymentGroup) executePayments(ctx context.Context, term *dispatch.Term)
 	decoded := &transfers{payments: make([]api.Payment, 1), rows: make([]dispatch.Row, 1)}
 	for index := range g.Requests {
 		current := &g.Requests[index]
-		if term != nil && g.parsePlainPayment(current.Body, decoded) {
+		// A pin belongs to the rows of one request.
+		if term != nil && g.common.attempt.Pin == (dispatch.Pin{}) && g.parsePlainPayment(current.Body, decoded) {
 			rows = append(rows, decoded.rows[0])
 			members = append(members, groupMember{current, decoded.payments[0].ID})
 		} else {

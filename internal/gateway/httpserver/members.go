@@ -12,6 +12,9 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+// listingWorkerCount bounds the requests that read the list of members or the report of a day.
+const listingWorkerCount = 32
+
 func (s *Server) getMembers(ctx context.Context, writer http.ResponseWriter, _ *http.Request) error {
 	if err := waitForRateLimit(ctx, s.ReceiptLimit); err != nil {
 		return err
@@ -20,19 +23,39 @@ func (s *Server) getMembers(ctx context.Context, writer http.ResponseWriter, _ *
 	if _, _, err := s.Acceptance.ReadPosition(ctx); err != nil {
 		return err
 	}
+	return s.serveListing(ctx, writer, func() (any, error) { return s.readMembers(ctx) })
+}
+
+// serveListing responds with the result of read, whose size grows with the number of members. It holds a worker until
+// the response is encoded, after which unsentResponses counts it.
+func (s *Server) serveListing(ctx context.Context, writer http.ResponseWriter, read func() (any, error)) error {
+	var content []byte
+	err := s.listingWorkers.RunTask(ctx, func() error {
+		body, err := read()
+		if err == nil {
+			content = api.AppendJSONLine(nil, body)
+		}
+		return err
+	})
+	if err == nil {
+		writeContent(writer, http.StatusOK, "application/json", content)
+	}
+	return err
+}
+
+func (s *Server) readMembers(ctx context.Context) (*api.Members, error) {
 	bankCodes, err := s.queryBankCodes(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	members, err := s.listMembers(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for index := range members {
 		setBankCodes(&members[index], bankCodes[members[index].ID])
 	}
-	writeBody(writer, http.StatusOK, &api.Members{Members: members})
-	return nil
+	return &api.Members{Members: members}, nil
 }
 
 func (s *Server) queryBankCodes(ctx context.Context) (map[protocol.MemberID][]payment.BankCodeOwner, error) {

@@ -128,7 +128,8 @@ func (s *Server) serveBatchRoute(ctx context.Context, current *route, x *exchang
 	if err != nil {
 		return x.convertError(err)
 	}
-	s.batchResponses.writeResponse(writer, buffer.response.Status, buffer.response.Body)
+	writer.WriteHeader(buffer.response.Status)
+	_, _ = writer.Write(buffer.response.Body) // An error means that the caller has gone.
 	return nil
 }
 

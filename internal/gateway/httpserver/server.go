@@ -57,7 +57,7 @@ const (
 	// decodedBudget bounds that of the decoded ones, which take several times as much memory. The others wait,
 	// so an overloaded gateway does not decode batches only to refuse them.
 	decodedBudget = maxBatchBodySize
-	// responseBudget bounds the total size of the responses to batches that their callers have not read.
+	// responseBudget bounds the total size of the large responses that their callers have not read.
 	responseBudget = 2 * batchBudget
 
 	readsPerSecond    = 5000
@@ -129,7 +129,8 @@ type Server struct {
 	batchBytes     *uploadBudget
 	decisionBytes  *uploadBudget
 	decodedBytes   *semaphore.Weighted
-	batchResponses *unsentResponses
+	responses      *unsentResponses
+	listingWorkers *workerpool.Pool
 	streamSlots    *semaphore.Weighted
 	statementSlots *semaphore.Weighted
 
@@ -155,6 +156,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, errors.Join(err, idleGate.Close())
 	}
 	receiptsBusy := api.NewOverloadedError(fmt.Errorf("%d requests are reading blocks for receipts", receiptWorkerCount))
+	listingsBusy := api.NewOverloadedError(fmt.Errorf("%d requests are reading the members or a business day", listingWorkerCount))
 	server := &Server{
 		Config:         config,
 		ReadLimit:      rate.NewLimiter(readsPerSecond, readsPerSecond/10),
@@ -169,7 +171,8 @@ func Listen(config Config) (*Server, error) {
 		batchBytes:     newUploadBudget(batchBudget),
 		decisionBytes:  newUploadBudget(decisionsBudget),
 		decodedBytes:   semaphore.NewWeighted(decodedBudget),
-		batchResponses: &unsentResponses{maxSize: responseBudget},
+		responses:      &unsentResponses{maxSize: responseBudget},
+		listingWorkers: workerpool.New(listingWorkerCount, listingsBusy),
 		streamSlots:    semaphore.NewWeighted(maxStreams),
 		statementSlots: semaphore.NewWeighted(maxStatements),
 
@@ -246,7 +249,7 @@ func (s *Server) newHandler() http.Handler {
 	for _, current := range append(s.listRoutes(), route{pattern: "/", scope: access.ScopeAny, serve: refuseUnknownRoute}) {
 		recordCall := s.metrics.newCallRecorder(current.pattern)
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			logged := &loggedWriter{ResponseWriter: writer, log: s.AccessLog, request: request, start: time.Now()}
+			logged := &loggedWriter{ResponseWriter: writer, log: s.AccessLog, responses: s.responses, request: request, start: time.Now()}
 			if err := s.serveRoute(&current, logged, request); err != nil {
 				discardRefusedBody(request, err)
 				writeError(logged, err)

@@ -31,12 +31,6 @@ type unsentResponse struct {
 	size int
 }
 
-// writeResponse ignores write errors, which mean that the connection is closed. writer is a *loggedWriter, which calls writeBody.
-func (*unsentResponses) writeResponse(writer http.ResponseWriter, status int, body []byte) {
-	writer.WriteHeader(status)
-	_, _ = writer.Write(body)
-}
-
 // writeBody charges body while write runs, which sends it to writer.
 func (u *unsentResponses) writeBody(writer http.ResponseWriter, body []byte, write func() (int, error)) (int, error) {
 	element := u.addResponse(&unsentResponse{writer: writer, size: cap(body)})

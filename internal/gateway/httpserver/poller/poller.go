@@ -32,7 +32,10 @@ type Config struct {
 	// Path is that of the POST requests. They may have any query.
 	Path string
 	// HeaderNames lists, in canonical form, the headers on which a response depends.
-	HeaderNames                []string
+	HeaderNames []string
+	// A request with a header whose name has one of UnsupportedPrefixes goes to the http.Server.
+	UnsupportedPrefixes        []string
+	MaxHeaderFields            int
 	MaxHeaderSize, MaxBodySize int
 	IdleTimeout, WriteTimeout  time.Duration
 	// GetNextReadTime returns the time before which delivering a request would not make its response earlier.

@@ -113,6 +113,8 @@ func (r *requestReader) parseRequest(origin *connection, input []byte, now time.
 	switch {
 	case !r.header.IsPost() || string(path) != r.config.Path || !r.hasSimpleFraming() || bodySize > r.header.ContentLength():
 		return resultUnsupported
+	case !r.isPlainHeader(input[:len(input)-bodySize]):
+		return resultUnsupported
 	case bodySize < r.header.ContentLength():
 		return resultIncomplete
 	}
