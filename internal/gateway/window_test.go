@@ -8,6 +8,7 @@ import (
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -85,4 +86,15 @@ func TestRefusedCancellationStopsACopyWhoseDateIsBeyondTheWindow(t *testing.T) {
 		payer.requireAccepted(location, "", early)
 		cluster.requireTotalPaid(200)
 	})
+}
+
+func TestCopyWithoutATokenStaysStoppedAfterA404(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, late := cluster.startPayer(), newPayment("late", "1")
+	payer.requireNotFound("/v1/payments/late")
+	payer.requireRedirect("/v1/payments", late)
+	cluster.advanceDays(windowDays + 1)
+	payer.requireSettled(cluster.newDatedPayment("other", 0))
+	status, _ := payer.postOnce("/v1/payments", "", late)
+	knownbug.ExpectFailure(t, "W3017", func(t testing.TB) { require.Equal(t, status, http.StatusTemporaryRedirect) })
 }

@@ -21,8 +21,8 @@ The gateway now names that account in public, which needs the [exact digests](x3
 
 ## What remains
 
-- A payment that is reserved before a move and accepted after it settles on the old account, and has a position after the move. Its return debits the new one. A list of such
-  payments could take 65,536 entries for each move.
+- A payment that is reserved before a move and accepted after it has a position after the move. It now settles on the new account if that is the payee's, since a list of such
+  payments could take 65,536 entries for each move. If the code has changed its owner, it stays with its payee, whose return is `not_authorized` unless it names the debtor.
 - Moves under version 5 are not known to the ledger, and a cluster that mapped over 40,000 codes under it still lists only the first.
 
 Tests: `internal/payments/ledger/settlementaccounts_test.go`, and the comparison with the checker's ledger. `TestMovedBankCodeKeepsItsMappingUntilTheNewMemberSetsOne` required

@@ -115,6 +115,25 @@ func (ledger *Ledger) getDebtorUse(member int, transfer *payment.Instruction) ba
 	return use
 }
 
+// followMappingMove makes an accepted payment settle on the account to which its payee has moved the creditor's bank code
+// since the reservation. A return finds that account by the position of the decision.
+func (ledger *Ledger) followMappingMove(reserved *reservation, decision *payment.Decision) {
+	s := ledger.state
+	if len(s.formerMappings.byCode) == 0 {
+		return
+	}
+	var transfer payment.Instruction
+	_ = transfer.Decode(decision.Transfer) // It was valid when it was reserved.
+	if !transfer.Envelope.HidesCreditor {
+		return
+	}
+	use := s.bankCodes.getUse(padBankCode(transfer.Creditor))
+	_, hasMoved := s.formerMappings.findAccount(use.Code, decision.Reservation)
+	if hasMoved && ledger.getAccountOwner(use.SettlementAccount) == int(reserved.payee) {
+		reserved.creditor = use.SettlementAccount
+	}
+}
+
 // findSettlementAccount returns the ID and the owner of the settlement account of use, and begins its lookup in l. The
 // ID is empty if there is none.
 func (ledger *Ledger) findSettlementAccount(use bankCodeUse, l *lookup) (id []byte, owner int) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/testing/require"
@@ -75,6 +76,31 @@ func TestReturnDebitsTheSettlementAccountThatReceivedItsOriginal(t *testing.T) {
 	bank.requireReason(requireValue(payment.AppendSetStatus(nil, "first", payment.AccountClosed)), payment.ReasonNone)
 	bank.requireReason(returns[0], payment.ReasonNone)
 	requireBalances(0, 5, 0)
+}
+
+func TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited(t *testing.T) {
+	h, payer, bank := newMappingHarness(t)
+	h.beginVersion6()
+	bank.requireReason(payment.AppendSetAcceptance(nil, payment.AcceptanceManual), payment.ReasonNone)
+	bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonNone)
+	instant := payment.Transfer{Creditor: customerIBAN, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(h.block.Time.Add(time.Second))}
+	var decisions [2]payment.Decision
+	for index := range decisions {
+		decisions[index].Transfer = encodeHiddenTransfer(instant, 0, 1)
+		payer.requireReason(decisions[index].Transfer, payment.ReasonReserved)
+		decisions[index].Reservation = payment.Position{Sequence: h.block.Sequence, Index: 5}
+	}
+	bank.requireReason(encodeMapping(germanBankCode, "second"), payment.ReasonNone)
+	bank.requireVerdict(decisions[0], payment.VerdictAccept, payment.ReasonNone)
+	original := payment.Original{Sequence: h.block.Sequence, Index: 5, ID: "p", Amount: 10}
+	returned := payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), Original: original}
+	bank.requireReason(encodeHiddenTransfer(returned, 1, 0), payment.ReasonNone)
+
+	// The payment of one member never settles at another.
+	h.applyMotion("bank-code " + germanBankCode + " 2")
+	h.openSession(4, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
+	bank.requireVerdict(decisions[1], payment.VerdictAccept, payment.ReasonNone)
+	require.Equal(t, [2]int64{bank.getBalance("first"), bank.getBalance("second")}, [2]int64{10, 0})
 }
 
 func TestMovesAreLimitedForEachOwnerWithinTheWindow(t *testing.T) {

@@ -150,6 +150,7 @@ func (l *sequentialLedger) executeDecision(call *ledgerCall, data []byte) paymen
 	case hasPayerLeft:
 		result.Reason = payment.ReasonAccountBlocked
 	default:
+		l.followMappingMove(reserved, decision.Reservation)
 		result.Reason = l.checkStatus(reserved.creditor, payment.AccountCreditsBlocked)
 	}
 	l.acceptance.reservedAmounts[reserved.debtor.index] -= reserved.transfer.Amount

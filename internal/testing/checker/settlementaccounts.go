@@ -31,6 +31,21 @@ func (l *sequentialLedger) findDebtorSettlementAccount(member int) (ledgerAccoun
 	return l.findSettlementAccount(l.instruction.Account)
 }
 
+// followMappingMove gives reserved, at position, the settlement account that its payee has set for its creditor since.
+func (l *sequentialLedger) followMappingMove(reserved *ledgerReservation, position payment.Position) {
+	moves := l.acceptance.mappingMoves[reserved.transfer.Creditor]
+	if len(moves) == 0 {
+		return
+	}
+	var transfer payment.Instruction
+	_ = transfer.Decode(reserved.data) // It was valid when it was reserved.
+	last := moves[len(moves)-1]
+	current, _ := l.findSettlementAccount(transfer.Creditor)
+	if transfer.Envelope.HidesCreditor && last.position.Compare(position) > 0 && last.day >= l.cutoff && current.owner == reserved.creditor.owner {
+		reserved.creditor = current
+	}
+}
+
 // admitMapping applies the limits of version 6 to a mapping of code to account.
 func (l *sequentialLedger) admitMapping(call *ledgerCall, code string, account ledgerAccount) payment.Reason {
 	a, member := &l.acceptance, call.getMember()
