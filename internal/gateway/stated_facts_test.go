@@ -93,6 +93,10 @@ func TestStatusRequestDoesNotDenyThePaymentThatItsMessageIDNames(t *testing.T) {
 	payer := newScriptedCluster(t).startPayer()
 	payer.requireSettled(newPayment("json", "1"))
 	payer.requireReport("", formatStatusRequestOf("json", transactionElement), "tx PDNG NARR mismatch")
+	repeatsID := newPayment("invoice", "1")
+	repeatsID.EndToEndID = repeatsID.ID
+	payer.requireSettled(repeatsID)
+	payer.requireReport("", formatStatusRequestOf("invoice", transactionElement), "tx PDNG NARR mismatch")
 	// A MsgId may equal the TxId of another message.
 	payer.requireReport("", formatTransferMessage(formatTransaction("1001", "")), "1001 ACSC")
 	payer.requireReport("", formatStatusRequestOf("1001", transactionElement), "tx RJCT AG09 not_found")
@@ -132,7 +136,7 @@ func TestStatusRequestNeverDeniesAReturn(t *testing.T) {
 	request := formatStatusRequest(uetr, transactionElement, returnID, returnID+uetr+describe("0.40"), returnID+uetr+describe("1.00"),
 		returnID+describe("0.50"), returnID+formatElement(getUETR(1), "OrgnlUETR"))
 	payee.requireReport("", strings.Replace(request, "pacs.008.001.08", "pacs.004.001.09", 1),
-		"PDNG NARR return, tx PDNG NARR return, r ACSC, r ACSC, r ACSC, r PDNG NARR mismatch, r PDNG NARR mismatch")
+		"PDNG NARR return, tx PDNG NARR return, r ACSC, r ACSC, r PDNG NARR mismatch, r PDNG NARR mismatch, r PDNG NARR mismatch")
 }
 
 func TestStatusRequestDoesNotDenyAReceivedOrReservedPayment(t *testing.T) {

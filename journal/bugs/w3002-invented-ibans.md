@@ -10,3 +10,5 @@
   Taking every account that is spelled like a mapped code for that code would misroute a return to an account with such an ID.
 - **Cost.** A payer on v0.5.0 gets such a return with the bank codes and `"envelope": "unreadable"`, and so without its reference, until it upgrades. Returns that v0.5.0 has saved keep their zeros, and their resends are still recognized.
 - **Tests.** `TestReturnOfAFormerMemberCountsAlthoughItsEnvelopeIsSealed` fails without the fix. `TestPaymentWithUnreadableIBANsCanBeReturned` had asserted the invented IBANs, and now asserts the bank codes.
+- **Independent check.** No money moved wrongly. It found that v0.5.0 also refuses the receipt of such a return, and answers its resend with `unreadable_envelope` and the status `unknown`. The upgrade page says so.
+  Waiting for protocol version 6 would avoid that only by paying invented IBANs for as long as the upgrade lasts, and programs of v0.5.0 also run under version 6.

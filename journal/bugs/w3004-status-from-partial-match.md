@@ -34,3 +34,5 @@ The ledger stores no `MsgId`, so two pacs.008 messages with one `TxId` differ on
 Tests: `internal/gateway/stated_facts_test.go`.
 
 The random client record also sends requests with another amount, and about a return by its original.
+- **Independent check.** It found two more false answers, and both are fixed. A JSON payment whose `id` was also its `end_to_end_id` got AG09, and now only a TxId that equals the ID counts as a chance match.
+  A request about a refused full return got `ACSC` from the partial return with the same ID, because the original's amount was accepted. That was new in the first fix.

@@ -37,7 +37,7 @@ func (s *Server) explainAbsence(request *iso20022.StatusRequest) iso20022.Outcom
 	return iso20022.Outcome{IsAbsent: true}
 }
 
-// searchByMessageID keeps an outcome absent unless OrgnlMsgId is the ID of a payment that came in no pacs.008, for which it stands.
+// searchByMessageID keeps an outcome absent unless OrgnlMsgId is the ID of a payment for which it may stand.
 func (s *Server) searchByMessageID(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest) (iso20022.Outcome, error) {
 	absent := iso20022.Outcome{IsAbsent: true}
 	if payment.ValidatePaymentID(request.MessageID) != nil {
@@ -48,7 +48,9 @@ func (s *Server) searchByMessageID(ctx context.Context, term *dispatch.Term, req
 		return absent, err
 	}
 	saved := &iso20022.SavedPayment{Transfer: dispatch.DecodeTransfer(holder)}
-	if saved.HasISOIdentifierAsID() {
+	// A MsgId may equal the TxId of another message by chance.
+	sharesEndToEndID := saved.EndToEndID != "" && saved.EndToEndID == request.Selector.EndToEndID
+	if saved.TransactionID == saved.ID && !sharesEndToEndID {
 		return absent, nil
 	}
 	return iso20022.Outcome{Uncertainty: iso20022.NewMismatch(cmp.Or(request.FindMismatch(saved), "OrgnlTxId"))}, nil

@@ -9,7 +9,10 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-var accountIDColumns = []column{accountColumns[accountColumn], currencyColumn}
+var accountIDColumns = []column{
+	{name: "account", kind: kindIdentifier, aliases: accountColumns[accountColumn].aliases, isComplete: isCompleteNewAccount},
+	currencyColumn,
+}
 
 // ReadAccountIDs returns the normalized IDs of a CSV file with the column account, or the first error in it. It uses
 // Currency and IgnoredColumns of options.

@@ -11,7 +11,6 @@ import (
 	"unicode"
 
 	"mirova.example/viewsync/internal/payments/paymentfile"
-	"mirova.example/viewsync/payment"
 )
 
 // maxHeaderLine is the last line that may hold the header.
@@ -30,7 +29,7 @@ type column struct {
 	// hasCurrency lets the heading end in a currency, as in "Amount (EUR)".
 	hasCurrency bool
 	// isComplete is set if a shortened value could move other money. It reports whether value cannot be such a one.
-	isComplete func(value string, currency payment.Currency) bool
+	isComplete func(c *truncationCheck, value string) bool
 }
 
 // currencyColumn is part of every kind of file.

@@ -3,6 +3,7 @@ package csvfile
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -21,14 +22,16 @@ var (
 	// partialDatePatterns match a day and a month without a year. "Jan-27" is how a spreadsheet shows a month.
 	partialDatePatterns = []*regexp.Regexp{
 		regexp.MustCompile(dayExpression + `(?: of| de)?[-/. ]*` + monthExpression + `(?:\PL|$)`),
-		regexp.MustCompile(`(?:^|\PL)` + monthExpression + `\.? ` + dayExpression + `(?:[^\d:]|$)`),
+		regexp.MustCompile(`(?:^|\PL)` + monthExpression + `\.? ` + dayExpression + `(?:[^\d:]|:\D|$)`),
 		regexp.MustCompile(`(?:^|[^\d.])(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?:\D|$)`),
-		regexp.MustCompile(dateCueExpression + `(?P<day>\d\d?)[./](?P<month>\d\d?)\b`),
+		regexp.MustCompile(dateCueExpression + `(?P<day>\d\d?)[-./](?P<month>\d\d?)\b`),
 		regexp.MustCompile(dateCueExpression + `(?P<month>\d\d?)/(?P<day>\d\d?)\b`),
 	}
 	// rangeStartPattern matches the first date of a range, which takes the year of the last and is earlier.
 	rangeStartPattern   = regexp.MustCompile(`(?:` + dayExpression + `[. ]*` + monthExpression + `|` + monthExpression + `\.? ` + dayExpression + `|\d\d?\.\d\d?)[. ]*(?:-|to|bis|au) *` + dateMarker)
-	relativeDatePattern = regexp.MustCompile(`(?:^|\PL)(tomorrow|demain|(?:pay|execute|due|release)\b.* on ` + weekdayExpression + `|next (?:week|month|` + weekdayExpression + `))(?:\PL|$)`)
+	relativeDatePattern = regexp.MustCompile(`(?:^|\PL)(tomorrow|demain|(?:pay|payments?|execute|due|release)\b(?:.* on)?:? ` + weekdayExpression + `|next (?:week|month|` + weekdayExpression + `))(?:\PL|$)`)
+	// datedWeekdayPattern matches a weekday that only introduces a date.
+	datedWeekdayPattern = regexp.MustCompile(weekdayExpression + `[, ]*(?:the )?([\d` + dateMarker + `]|` + monthExpression + `)`)
 )
 
 const weekdayExpression = `(?:mon|tues|wednes|thurs|fri|satur|sun)day`
@@ -38,7 +41,7 @@ const weekdayExpression = `(?:mon|tues|wednes|thurs|fri|satur|sun)day`
 func checkPartialDates(title string, getToday func() (payment.Date, error)) error {
 	const remedy = "payments settle at once, so submit the file on that day"
 	title = replaceCompleteDates(title)
-	if match := relativeDatePattern.FindStringSubmatch(title); match != nil && !strings.Contains(title, dateMarker) {
+	if match := relativeDatePattern.FindStringSubmatch(datedWeekdayPattern.ReplaceAllString(title, "$1")); match != nil {
 		return fmt.Errorf("%.40q may be after the business day; %s", match[1], remedy)
 	}
 	title = rangeStartPattern.ReplaceAllString(title, dateMarker)
@@ -74,10 +77,18 @@ func isNearestOccurrenceAfter(month time.Month, day int, today payment.Date) boo
 
 var numericDatePattern = regexp.MustCompile(`\d{1,4}(?:[-/]|\. ?)\d{1,2}(?:[-/]|\. ?)\d+`)
 
+// certainYearPattern matches the beginning of text that is a year, and no count or amount as in "25 Feb, 12 payments".
+var certainYearPattern = regexp.MustCompile(`^(?:20\d\d|\d\d(?:$|[^\d ]| [^\pL]| $))`)
+
+// replaceCompleteDates keeps a date whose year may be another number.
 func replaceCompleteDates(title string) string {
 	title = numericDatePattern.ReplaceAllString(title, dateMarker)
 	for _, pattern := range namedDatePatterns {
-		title = pattern.ReplaceAllString(title, dateMarker)
+		for _, match := range slices.Backward(pattern.FindAllStringSubmatchIndex(title, -1)) {
+			if yearStart := match[2*pattern.SubexpIndex("year")]; certainYearPattern.MatchString(title[yearStart:]) {
+				title = title[:match[0]] + dateMarker + title[match[1]:]
+			}
+		}
 	}
 	return title
 }

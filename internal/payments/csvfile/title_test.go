@@ -162,12 +162,15 @@ func TestDateWithoutAYearMeansItsNearestOccurrence(t *testing.T) {
 	for _, title := range []string{
 		"Dec 1 - 31 payroll", "Dec 1 - 31 payroll 2026", "Jan 8 - 30 payments", "Jan 1 - 15 payroll", "Jan 8 - 12 staff", "Dec 25 - 27 due", "Jan 1-31",
 		"13 January", "1 Mar - 31 Mar 2026", "01.03. - 31.03.2026", "Page 1/2", "Version 2.3", "30 February Street", "Created on Monday", "Pay on Wednesday, 13 January 2027",
+		"Pay on Wednesday, 13 January", "1 Mar 26", "Payments created Monday",
 	} {
 		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 100)
 	}
 	for _, title := range []string{
 		"Pay on 25 February", "1 Jan - 31 Jan", "Jan 1 - Jan 31", "Salaries of 25 February", "the 1st of March", "25 Feb 10:30", "25-Feb", "February 25th",
 		"14 January", "Zahlung am 25.02.", "Due 25/02", "Pay on 2/25", "25 de febrero", "Pay tomorrow", "Pay on Friday", "Release next week",
+		"Pay on 25 February, 12 payments", "Pay on 25 Feb 1250 EUR", "Pay on Feb 25: salaries", "Pay tomorrow - created 2027-01-10",
+		"Pay on Friday (printed 2027-01-10)", "Value date 25-02", "Due Friday", "Payment on Friday",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
 		require.ErrorContains(t, err, "may be after the business day")
@@ -182,13 +185,15 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 		"Amounts without decimal point", "Importi in centesimi", "Importes en céntimos", "Bedragen in centen", "Beträge in Hundertstel Euro", "Amounts x 1000",
 		"Importi in migliaia di euro", "Importes en dólares", "Amounts in forints", "Amounts in pesos", "Amounts in lakhs", "Amounts * 100", "Amounts (000)",
 		"Cent amounts", "Payments in pesos", "Payroll x1000", "Currency: baht", "Figures in K",
+		"Unit,cents", "Currency;baht", "Amounts in 0.01 EUR", "Unit: 0.01 EUR", "Value: ct", "Payments are cents", "Cents", "Minor units", "Two implied decimals",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
 		requireErrorPrefix(t, err, "line 1: ")
 	}
 	for _, title := range []string{
 		"All amounts in EUR", "Amounts are in euros, including VAT", "Outstanding amounts January 2027", "Amounts due to suppliers", "Total amount: 1,000.00 EUR",
-		"Alle Beträge in €", "Business unit North", "Currency: EUR", "Supplier payments, week 2", "Import from the ledger", "Debtor account " + sampleIBAN,
+		"Alle Beträge in €", "Business unit North", "Currency: EUR", "Supplier payments, week 2", "Import from the ledger",
+		"Bonus of 5 per cent", "Value date 2027-01-13", "Currency,EUR", "Debtor account " + sampleIBAN,
 	} {
 		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 125000)
 	}

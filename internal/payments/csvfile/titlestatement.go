@@ -12,10 +12,10 @@ import (
 // that are known to name no unit, and any other word refuses the file.
 
 var (
-	amountSubjectPattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:amounts?|figures|values|balances|sums|units?\s*[:=,;]|currency\s*[:=,;]|betr(?:ag|äge|aege)|salden|werte|einheit|` +
-		`montants?|soldes|unité|import[oi]|importes?|bedrag(?:en)?|belopp|bel[øo]b|beløp|kwot[ay]|valores)(?:\PL|$)`)
+	amountSubjectPattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:unit|value|currency)s?\s*[:=,;|\t]|(?:amounts?|figures|values|balances|sums|betr(?:ag|äge|aege)|salden|werte|einheit|` +
+		`montants?|soldes|unité|import[oi]|importes?|bedrag(?:en)?|belopp|bel[øo]b|beløp|kwot[ay]|valores)(?:\PL|$))`)
 	statementWordPattern = regexp.MustCompile(`\pL+|\d[\d.,']*|[*×]`)
-	powerOfTenPattern    = regexp.MustCompile(`^1?(?:00|[.,']?000)+[.,]?$`)
+	powerOfTenPattern    = regexp.MustCompile(`^(?:1?(?:00|[.,']?000)+|0[.,]0*1)[.,]?$`)
 	totalWordPattern     = regexp.MustCompile(`(?i)(?:^|\PL)(?:` + quantityWordExpression + `)(?:\PL|$)`)
 	minorUnitWordPattern = regexp.MustCompile(`^(?:` + minorUnitExpression + `|minor|units|currency)$`)
 	monthWordPattern     = regexp.MustCompile(`^` + monthExpression + `$`)

@@ -45,8 +45,9 @@ func (kind valueKind) appendForm(form []byte, value string) []byte {
 // earlier row.
 type truncationCheck struct {
 	// column is that of the last field. It is nil if that field is not read.
-	column   *column
-	currency payment.Currency
+	column    *column
+	options   paymentfile.Options
+	separator rune
 	// commonForm is the longest prefix of the forms of all earlier rows, once hasEarlierRow is set.
 	commonForm    []byte
 	hasEarlierRow bool
@@ -58,7 +59,7 @@ func (h *header) newTruncationCheck(columns []column, options paymentfile.Option
 	if index < 0 || columns[index].hasCurrency && options.ExpectedSum != nil {
 		return &truncationCheck{}
 	}
-	return &truncationCheck{column: &columns[index], currency: options.Currency}
+	return &truncationCheck{column: &columns[index], options: options, separator: h.separator}
 }
 
 // addRow records the value of the last column in a row that has a line break.
@@ -91,7 +92,7 @@ func (c *truncationCheck) checkLastRow(value string, rawRow []byte, line int) er
 		return nil
 	case c.isShorter(value):
 		cause = "is shorter than in every earlier row"
-	case c.column.isComplete != nil && !c.column.isComplete(value, c.currency):
+	case c.column.isComplete != nil && !c.column.isComplete(c, value):
 		cause = "could be the beginning of a longer value"
 	default:
 		return nil
@@ -100,29 +101,51 @@ func (c *truncationCheck) checkLastRow(value string, rawRow []byte, line int) er
 		"so the file may be truncated; if it is complete, add a line break at its end", value, cause)
 }
 
-// isCompleteAmount reports whether value ends with all decimal places of currency, or with the name of a currency.
-func isCompleteAmount(value string, currency payment.Currency) bool {
-	number := strings.TrimRightFunc(value, isCurrencyCharacter)
-	return number != value || currency.Exponent > 0 && len(kindNumber.appendForm(nil, number)) > currency.Exponent
+// isCompleteAmount reports whether value ends with the name of a currency, or with all decimal places after a mark that
+// cannot begin a group of thousands.
+func isCompleteAmount(c *truncationCheck, value string) bool {
+	if strings.TrimRightFunc(value, isCurrencyCharacter) != value {
+		return true
+	}
+	form := kindNumber.appendForm(nil, value)
+	if c.options.Currency.Exponent == 0 || len(form) <= c.options.Currency.Exponent {
+		return false
+	}
+	mark, integerPart := rune(form[0]), value[:strings.LastIndexAny(value, ".,")]
+	switch {
+	case c.options.DecimalSeparator != 0:
+		return mark == rune(c.options.DecimalSeparator)
+	case !groupStartPattern.MatchString(integerPart), bytes.HasPrefix(c.commonForm, form):
+		return true
+	}
+	// Between commas, a grouped amount has quotes. Between semicolons, the comma is the decimal mark.
+	return c.separator == ',' || c.separator == ';' && mark == ','
 }
 
 // isCompleteBalance is false, because digits may follow any number of minor units.
-func isCompleteBalance(string, payment.Currency) bool { return false }
+func isCompleteBalance(*truncationCheck, string) bool { return false }
 
-func isCompleteID(value string, _ payment.Currency) bool { return uuidPattern.MatchString(value) }
+func isCompleteID(_ *truncationCheck, value string) bool { return uuidPattern.MatchString(value) }
 
-func isCompleteAccount(value string, _ payment.Currency) bool {
+func isCompleteAccount(_ *truncationCheck, value string) bool {
 	return payment.IsValidIBAN(payment.NormalizeAccountID(value))
 }
 
+// isCompleteNewAccount refuses only the beginning of an IBAN, because opening an account moves no money.
+func isCompleteNewAccount(c *truncationCheck, value string) bool {
+	return isCompleteAccount(c, value) || !ibanStartPattern.MatchString(value)
+}
+
 // isCompleteDate refuses a last number of one digit, as in 2027-01-1. A shortened year is no valid date.
-func isCompleteDate(value string, _ payment.Currency) bool {
+func isCompleteDate(_ *truncationCheck, value string) bool {
 	return !lastDigitPattern.MatchString(value)
 }
 
 var (
-	uuidPattern      = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
-	lastDigitPattern = regexp.MustCompile(`[-/.]\d$`)
+	groupStartPattern = regexp.MustCompile(`^[^\d.,]*[1-9]\d{0,2}$`)
+	uuidPattern       = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
+	ibanStartPattern  = regexp.MustCompile(`^[A-Za-z]{2}\d\d[A-Za-z\d ]*$`)
+	lastDigitPattern  = regexp.MustCompile(`[-/.]\d$`)
 )
 
 func (c *truncationCheck) isShorter(value string) bool {

@@ -2,6 +2,7 @@ package csvfile
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/require"
@@ -32,6 +33,8 @@ func TestMissingFinalLineBreakIsOrdinary(t *testing.T) {
 	for _, text := range []string{
 		amountLast + "1,a,b,12.00",
 		amountLast + "1,a,b,12 EUR",
+		"id;debtor;creditor;amount\n1;a;b;12,50",
+		"id;debtor;creditor;amount\n1;a;b;7.00\n2;a;b;12.50",
 		"debtor,creditor,amount,id\na,b,1,8dff066b-cb2f-4e13-8237-c655a9a52ea7",
 		amountLast + "1,a,b,1250.00\n2,a,b,5.00",
 		amountLast + "1,a,b,12.25 EUR\n2,a,b,1.50",
@@ -70,12 +73,19 @@ func TestLastFieldThatCannotBeCheckedNeedsItsLineBreak(t *testing.T) {
 		"debtor,creditor,amount,id\na,b,1,inv-0999\na,b,1,inv-1000-a\na,b,1,inv-1001",
 		"id,debtor,amount,creditor\n1,a,1,SAVINGS-1",
 		"id,debtor,creditor,amount,date\n1,a,b,1,2027-01-1",
+		"id;debtor;creditor;amount\n1;a;b;1.25",
 	} {
 		_, err := collectPayments(text, euroOptions)
 		require.ErrorContains(t, err, "add a line break")
 		_, err = collectPayments(text+"\n", euroOptions)
 		require.NoError(t, err)
 	}
-	_, err := readAccounts(t, "account,member,balance\na,0,125")
+	options := euroOptions
+	options.DecimalSeparator = ','
+	_, err := collectPayments("id;debtor;creditor;amount\n1;a;b;12.500", options)
+	require.ErrorContains(t, err, "add a line break")
+	_, err = ReadAccountIDs(strings.NewReader("account\n"+sampleIBAN[:19]), AccountOptions{Currency: options.Currency})
+	require.ErrorContains(t, err, "add a line break")
+	_, err = readAccounts(t, "account,member,balance\na,0,125")
 	require.ErrorContains(t, err, "add a line break")
 }

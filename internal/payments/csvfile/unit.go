@@ -13,6 +13,8 @@ const (
 	multipleExpression     = multipleWordExpression + `|['’]?000s?`
 	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis`
 	minorUnitExpression    = `(?:euro-?)?cents?|centimes|centesimi|c[eé]ntimos|centavos|centen|pence|pennies|rappen|[öø]re|groszy|hundredths|hundertstel|minor (?:currency )?units?`
+	// minorUnitsExpression matches the words that mean a unit wherever they are.
+	minorUnitsExpression = `(?:euro-?)?cents|centimes|centesimi|c[eé]ntimos|centavos|hundredths|minor (?:currency )?units?|implied decimals?`
 )
 
 // quantityPattern matches a quantity and the prefix of its unit, as in "below 10 TEUR" or "1.2 TEUR". That unit applies
@@ -33,14 +35,16 @@ func removeQuantity(match string) string {
 // hasMinorUnits, it also refuses a minor unit. It ends with checkTitleStatements.
 func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits bool) error {
 	name, scale := `(?:`+regexp.QuoteMeta(expected.Code)+`|eur|euros?|usd|gbp|chf|\p{Sc})`, multipleExpression
+	anywhere := `[x×] ?1[.,' ]?000?`
 	if !hasMinorUnits {
 		scale += "|" + minorUnitExpression
+		anywhere += "|" + minorUnitsExpression
 	}
 	pattern := regexp.MustCompile(`(?i)(?:^|[^\pL\d])(` + strings.Join([]string{
 		`(?:[tkm]|(?:` + multipleWordExpression + `)\.? ?)` + name,
 		`(?:[ie]n |\(|` + name + `[ -]?)(?:` + scale + `)`,
 		`(?:` + scale + `) (?:amounts|values|figures)`,
-		`[x×] ?1[.,' ]?000?`,
+		anywhere,
 		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
 	}, "|") + `)(?:$|[^\pL\d])`)
 	for index, title := range titleRows {

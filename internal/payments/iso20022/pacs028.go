@@ -117,6 +117,8 @@ func (r *StatusRequest) FindReturnMismatch(returned, original *SavedPayment) str
 	asOriginal := *original
 	asOriginal.UETR = asReturn.UETR
 	asOriginal.ID = returned.ID
+	// The original's amount is also that of a full return, which may have been refused under the same ID.
+	asOriginal.Amount = returned.Amount
 	asOriginal.Position = returned.Position
 	asOriginal.Time = returned.Time
 	if r.FindMismatch(&asOriginal) == "" {
