@@ -163,7 +163,7 @@ func (s *State) applyParticipantChange(context Context, change *Change) protocol
 
 // executeRotation executes the only action that a participant may take. The key of request is in force.
 func (s *State) executeRotation(context Context, request *protocol.Request, action *Action, isMalformed bool) Result {
-	index, _ := request.Key.LocateParticipant()
+	index, keySlot := request.Key.LocateParticipant()
 	entries := s.participants.ListEntries()
 	var remaining budget
 	if index < len(s.participantBudgets) {
@@ -174,6 +174,9 @@ func (s *State) executeRotation(context Context, request *protocol.Request, acti
 		return Result{Refusal: RefusalMalformed}
 	case action.Change == nil || action.Change.Kind != KindRotate:
 		return Result{Refusal: RefusalNotVoter}
+	case keySlot == protocol.GatewayKeySlot && context.Committee.Version >= protocol.Version6:
+		// The holder of a leaked gateway key must not use up the attempts of the client key.
+		return Result{Refusal: RefusalUnauthorized}
 	case !takeToken(&remaining.actions, context.Time, rotationAttemptInterval, rotationAttemptBurst):
 		return Result{Refusal: RefusalRateLimit}
 	}

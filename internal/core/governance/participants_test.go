@@ -32,7 +32,11 @@ func (f *fixture) newKeyChange(kind Kind, member protocol.MemberID) *Change {
 
 // executeAsParticipant signs change with authority and its new keys, and sends it with the first participant's client key.
 func (f *fixture) executeAsParticipant(authority signing.PublicKey, change *Change) Refusal {
-	slot, signers := Slot{protocol.FirstParticipantKey, 1, 1}, []signing.Signer{f.keys[authority]}
+	return f.executeWithKey(protocol.FirstParticipantKey, authority, change)
+}
+
+func (f *fixture) executeWithKey(keyID protocol.KeyID, authority signing.PublicKey, change *Change) Refusal {
+	slot, signers := Slot{keyID, 1, 1}, []signing.Signer{f.keys[authority]}
 	for _, key := range change.ListNewKeys() {
 		signers = append(signers, f.keys[key])
 	}
@@ -119,6 +123,21 @@ func TestParticipantRotatesOnlyItsOwnKeysWithItsAuthority(t *testing.T) {
 	require.Equal(t, f.executeAsParticipant(rotation.Entry.ReplicaKey, next), RefusalRateLimit)
 	f.advanceTime(time.Minute)
 	require.Equal(t, f.executeAsParticipant(rotation.Entry.ReplicaKey, next), RefusalNone)
+}
+
+func TestGatewayKeyUsesUpNoAttemptOfARotationFromVersion6(t *testing.T) {
+	for version, expected := range map[protocol.Version]Refusal{protocol.Version5: RefusalRateLimit, protocol.Version6: RefusalNone} {
+		f, _ := newParticipantFixture(t)
+		f.context.Committee.Version = version
+		admission := f.newAdmission(1)
+		f.proposeChange(admission, 0, 1, 2, 3)
+		keys, rotation := admission.Applicants[0].Keys, f.newKeyChange(KindRotate, firstParticipant)
+		for range rotationAttemptBurst {
+			refusal := f.executeWithKey(protocol.GetParticipantKey(0, protocol.GatewayKeySlot), keys.Clients[protocol.GatewayKeySlot], rotation)
+			require.Equal(t, refusal, RefusalUnauthorized)
+		}
+		require.Equal(t, f.executeAsParticipant(keys.Authority, rotation), expected)
+	}
 }
 
 func TestClusterWithGenesisParticipantsAdmitsNoReplica(t *testing.T) {
