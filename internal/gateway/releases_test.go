@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -81,11 +82,13 @@ func TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases(t *testing.T) 
 	require.Equal(t, waiting, "w")
 }
 
-func TestReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
+func TestUndatedReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee, payer := cluster.startManualPayee(), cluster.startPayer()
 	cluster.withholdInstructions(payment.KindDecision)
-	offline := reservePayment(payer, payee, "o", shortDeadline)
+	submitted := newInstantPayment("o", shortDeadline)
+	payer.startPayment(api.NewPaymentRequest, submitted)
+	offline := payee.waitForReservation("o")
 	payee.stop()
 	payer.stop()
 	cluster.followWallClock(0)
@@ -94,4 +97,6 @@ func TestReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
 	knownbug.ExpectFailure(t, "H3206", func(t testing.TB) {
 		require.WaitUntil(t, shortDeadline+3*time.Second, "the payment is released", func() bool { return payee.getPosition().IncomingReservedCount == 0 })
 	})
+	// The outbox has the transfer, but finds it only by its ID.
+	require.Equal(t, cluster.startGateway(0).submitPayment(submitted, http.StatusOK).Reason, "expired")
 }

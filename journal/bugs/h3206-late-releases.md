@@ -14,8 +14,9 @@ Independent tests of instant payments and of the limits found H3206. H2039 was k
 would make the gateway read arbitrary history. Agreement on the whole answer was rejected, because its cursor changes with every new reservation. The stream skips only what f+1 replicas call overdue, and only as far as each of f+1 allows.
 The collector's poll every 5 ms still asks one replica. It is a hint, which the sweep replaces within about a second.
 
-**Open.** A reservation whose block no replica can read is still not released, since a release repeats the transfer and the ledger holds only its hash. Ending it needs a rule of the ledger, or the archive file.
-With over 2,048 such reservations for one payee, its stream fails too. `TestReservationWhoseBlockIsOfflineIsReleased` is expected to fail.
+**Open.** A release repeats the transfer, and the ledger holds only its hash. From protocol version 6, the ledger itself refunds a dated payment that is still reserved when its day leaves the duplicate window.
+An undated one whose block no replica can read stays reserved until the archive file is back, or the payer sends the payment again: its outbox has the transfer, but no key for a position.
+With over 2,048 such reservations for one payee, its stream fails too. `TestUndatedReservationWhoseBlockIsOfflineIsReleased` is expected to fail.
 
 **Tests.** `TestAbandonedReservationIsReleasedWhileTheOwnReplicaHidesIt`, `TestUnrecordedOutcomeDelaysNoRelease`, `TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases` and `TestOneFaultyPageDecidesNothing`.
 
