@@ -7,7 +7,7 @@ Found by independent tests of suspected leaks and of a bank's daily use. It incl
 | The member that a wrong `expected_creditor_member` named read names, addresses and both IBANs | The gateway took the named member for the payee | It finds the owner as for any payment, and encrypts for the payer alone if they differ | `TestOnlyThePayerReadsAPaymentThatNamesAnotherMemberThanTheOwner` |
 | A customer's IBAN with one wrong digit, dashes or the prefix `IBAN` was public | Only a valid IBAN can be hidden behind its bank code | The gateway refuses it under a mapped code, and answers a balance read or a funding by itself | `TestMistypedCustomerIBANIsRefusedAndNeverSent` |
 | A German IBAN of 21 or 23 characters settled on the settlement account | The ledger checks only the check digits, and that rule is frozen | The same refusal. A saved payment still repeats and can be returned | `TestSavedPaymentToAnIBANOfTheWrongSizeRepeatsAndCanBeReturned` |
-| With `read-own`, a payee's stream had its expired reservations | The index holds the end of each reservation for both members | The stream omits them for such a token | `TestPayeeStreamWithReadOwnOmitsAnExpiredReservation` |
+| With `read-own`, a payee's stream had its expired reservations | The index holds the end of each reservation for both members | The manual was wrong, and is corrected. The same token has already read the reservation, and needs its end. Omitting it was tried, and broke the client record, in which such a payee never learned the outcome | `TestBothMembersLearnTheFinalOutcomeOfADecision` |
 | A refused return from a standby of v0.4.0 left a hash of its reference (X2023) | That standby forwards only the full digest | The paying gateway serves no such standby under version 5 since W3007 | That of W3007 |
 
 **Cost.** The first payment to an account without a bank code now takes a query even if it names its member. A mistyped IBAN under a mapped code gets 409 and uses up no ID, where it got 200 and `rejected`.

@@ -37,11 +37,6 @@ func (s *selection) formatPosition(position api.Position) string {
 	return s.formatCursor(cursor)
 }
 
-// isOwnPayer reports whether the selection has the payments that member sent.
-func (s *selection) isOwnPayer(member protocol.MemberID) bool {
-	return member == s.Member || s.owner.predecessor != nil && member == s.owner.predecessor.Identity.Member
-}
-
 // selectMemberPayments sets readEntries and owner for the payments that the member of start sent or received or, with
 // isIncoming, for those that settled into its accounts. It must follow readHead.
 func (s *selection) selectMemberPayments(start streamCursor, isIncoming bool) (err error) {

@@ -48,8 +48,6 @@ type selection struct {
 	owner cursorOwner
 	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
 	isReserved bool
-	// omitsForeignRejections hides the reservations of other payers that ended without settling.
-	omitsForeignRejections bool
 	// documents, unless it is nil, sets api.OrderedPayment.Document.
 	documents *documentFormatter
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
@@ -123,7 +121,6 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 		selected.readEntries = waiting.ReadEntries
 		selected.existingSequence = head
 	} else if isIncoming || !canReadAll(ctx) || s.Reader.IsParticipant() {
-		selected.omitsForeignRejections = !canReadAll(ctx)
 		if err := selected.selectMemberPayments(start, isIncoming); err != nil {
 			return err
 		}
@@ -161,9 +158,6 @@ func (s *selection) selectPayment(ctx context.Context, entry *query.Entry) (*api
 		decodeEntry = api.DecodeReservedEntry
 	}
 	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
-	if s.omitsForeignRejections && ordered != nil && !s.isOwnPayer(ordered.Member) && ordered.Status != payment.StatusSettled {
-		return nil, err
-	}
 	if ordered == nil || s.documents == nil {
 		return ordered, err
 	}
