@@ -109,7 +109,7 @@ func convertAccountsFile(ctx context.Context, path string, cluster *config.Clust
 	if err != nil {
 		return nil, err
 	}
-	accounts := openingAccounts{AccountOptions: csvfile.AccountOptions{Currency: currency, MemberNames: memberNames, IgnoredColumns: ignoredColumns}}
+	accounts := openingAccounts{AccountOptions: csvfile.AccountOptions{Currency: currency, MemberNames: memberNames, IgnoredColumns: ignoredColumns, IsHashChecked: true}}
 	err = accounts.readFile(ctx, path, cluster.CountGenesisMembers(), cluster.FormatVersion)
 	return accounts.genesisFile, err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/isoschema"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -51,4 +52,23 @@ func TestIncomingReturnOfAPrunedOriginalGuessesNoIdentifier(t *testing.T) {
 	isoschema.ValidateDocument(t, "pacs.004.001.09", returned)
 	require.Equal(t, strings.Contains(returned, "OrgnlTxId"), false)
 	require.Equal(t, findElementText(returned, "PlcAndNm")+" "+findElementText(returned, "EscapedText"), "unavailable_original_id json")
+}
+
+func TestReturnsOfManyPrunedOriginalsFitInAShortPage(t *testing.T) {
+	const returnCount = 4
+	cluster := newScriptedCluster(t)
+	var returns []api.Payment
+	var lastOriginal uint64
+	for index := range returnCount {
+		id := fmt.Sprint("original-", index)
+		lastOriginal = cluster.executeAsEarlierGateway(0, payment.Transfer{ID: id, Debtor: getAccountID(0), Creditor: getAccountID(1), Amount: 100}).Sequence
+		returns = append(returns, newReturn(id, "1", api.Original{ID: id}))
+	}
+	first := cluster.startGateway(1).submitPlainBatch(returns...)[0]
+	cluster.checkBlockRead.Store(new(func(sequence protocol.Sequence) bool { return uint64(sequence) > lastOriginal }))
+	payer := cluster.startGateway(0)
+	path := fmt.Sprintf("/v1/stream/page?format=pacs.008&incoming=true&timeout_ms=8000&from_sequence=%d&fingerprint=%x", first.Sequence, payer.gateway.server.Committee.ClusterID[:])
+	payments := callEndpoint[api.StreamPage](payer, http.MethodGet, path, nil, http.StatusOK).Payments
+	require.Equal(t, len(payments), returnCount)
+	require.Equal(t, findElementText(payments[returnCount-1].Document, "PlcAndNm"), "unavailable_original_id")
 }

@@ -18,3 +18,4 @@ This covers W291, W2003, W250 and W731.
 - **Cost.** A complete file that ends with a whole amount and no line break is refused, with the remedy in the message.
 - **Independent check.** It broke the first fix in three ways, each now a case of those tests. `Unit,cents` in two cells, `0.01 EUR` and `Payments are cents` had no listed subject, so the names of minor units now count anywhere.
   `25 February, 12 payments` was read as a date of 2012. `1.25`, cut from `1.250,00`, had two decimal places.
+  The first fix also refused titles with a firm's name after "amounts", and an existing cluster's own accounts file in `setup join`, whose fingerprint makes these checks needless. Both are read again.

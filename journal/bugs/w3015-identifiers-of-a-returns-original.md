@@ -17,3 +17,5 @@ After 3 s the document omits the identifiers that it does not know, and says so.
 Cost: a stream with `format=pacs.008` makes one read for each return whose original is in another block than that of the previous return. Other streams are unchanged.
 
 Tests: `TestIncomingReturnRepeatsTheIdentifiersOfItsOriginal` and `TestIncomingReturnOfAPrunedOriginalGuessesNoIdentifier`.
+- **Independent check.** Returns of offline originals come in ascending order, so each waited 3 s, and a stream of eleven was silent for 33 s. After one timeout a read now gets 0.5 s, the stream is flushed between such waits,
+  and a page keeps half of its time for the response. `TestReturnsOfManyPrunedOriginalsFitInAShortPage` fails without that.

@@ -13,8 +13,10 @@ import (
 const (
 	// originalTimeout bounds the wait of a stream for the block of a return's original, which the replicas may have pruned.
 	originalTimeout = 3 * time.Second
-	// originalRetryDelay is the time after such a timeout during which the stream asks for no block up to that one.
-	originalRetryDelay = 30 * time.Second
+	// originalRetryDelay is the time after such a timeout during which the stream asks for no block up to that one,
+	// and waits only shortOriginalTimeout for a later one, which is probably missing too.
+	originalRetryDelay   = 30 * time.Second
+	shortOriginalTimeout = 500 * time.Millisecond
 )
 
 // documentFormatter writes the documents of one stream. It is for one goroutine.
@@ -46,11 +48,20 @@ func (f *documentFormatter) formatDocument(ctx context.Context, ordered *api.Ord
 // signs without a gateway can link a return to any position.
 func (f *documentFormatter) findOriginal(ctx context.Context, returned *api.OrderedPayment) *payment.Transfer {
 	link := returned.Original
-	isMissing := link.Sequence <= f.missingSequence && time.Now().Before(f.retryTime)
+	hasRecentTimeout := time.Now().Before(f.retryTime)
+	isMissing := hasRecentTimeout && link.Sequence <= f.missingSequence
 	if isMissing || link.Index == nil || link.Sequence > returned.Sequence {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, originalTimeout)
+	timeout := originalTimeout
+	if hasRecentTimeout {
+		timeout = shortOriginalTimeout
+	}
+	// A page must have time left for its response.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, max(time.Until(deadline)/2, shortOriginalTimeout))
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	saved, _ := f.history.readPayment(ctx, payment.Position{Sequence: uint64(link.Sequence), Index: *link.Index}) // The document reports the failure.
 	if saved != nil && saved.ID == link.ID {

@@ -317,6 +317,7 @@ func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last ap
 	if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return err
 	}
+	flushTime := time.Now()
 	for index := range entries {
 		ordered, err := s.selectPayment(ctx, &entries[index])
 		// The document of a return may have waited for history.
@@ -326,6 +327,10 @@ func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last ap
 		if ordered != nil && err == nil {
 			err = json.MarshalEncode(s.encoder, &api.StreamEvent{Type: api.EventPayment, OrderedPayment: ordered, Cursor: s.formatPosition(ordered.GetNext())})
 		}
+		if err == nil && ordered != nil && ordered.Original != nil && time.Since(flushTime) > shortOriginalTimeout {
+			err = s.flushEvents(controller)
+			flushTime = time.Now()
+		}
 		if err != nil {
 			return err
 		}
@@ -333,6 +338,10 @@ func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last ap
 	if err := json.MarshalEncode(s.encoder, &last); err != nil {
 		return err
 	}
+	return s.flushEvents(controller)
+}
+
+func (s *stream) flushEvents(controller *http.ResponseController) error {
 	if err := s.buffer.Flush(); err != nil {
 		return err
 	}

@@ -60,6 +60,8 @@ type AccountOptions struct {
 	IgnoredColumns []string
 	// KeepsSpelling leaves IBANs without spaces as they are written, as the genesis file of a cluster of format 1 has them.
 	KeepsSpelling bool
+	// IsHashChecked means that the caller compares the accounts with an agreed hash, which shows a cut file or a misread unit.
+	IsHashChecked bool
 }
 
 // accountBatch holds consecutive accounts, and the line of each.
@@ -114,7 +116,7 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 	if err != nil {
 		return err
 	}
-	if err := checkTitleUnit(h.titleRows, options.Currency, true); err != nil {
+	if err := checkTitleUnit(h.titleRows, options.Currency, true); err != nil && !options.IsHashChecked {
 		return err
 	}
 	h.mapColumns(accountColumns, options.IgnoredColumns)
@@ -125,8 +127,12 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 	}
 	isExport := slices.Equal(h.headings, AccountExportHeadings) && h.fieldIndexes[accountStatusColumn] >= 0
 	h.keepsSpaces = isExport
+	columns := slices.Clone(accountColumns)
+	if options.IsHashChecked {
+		columns[balanceColumn].isComplete = nil
+	}
 	var totalBalance int64
-	return readRows(reader, h, accountColumns, paymentfile.Options{IgnoredColumns: options.IgnoredColumns, Currency: options.Currency}, func(r row) error {
+	return readRows(reader, h, columns, paymentfile.Options{IgnoredColumns: options.IgnoredColumns, Currency: options.Currency}, func(r row) error {
 		if err := r.refuseRoundedIDs(accountColumns, accountColumn); err != nil {
 			return err
 		}

@@ -75,14 +75,17 @@ func isNearestOccurrenceAfter(month time.Month, day int, today payment.Date) boo
 	return next.Before(start.AddDate(0, 6, 0))
 }
 
-var numericDatePattern = regexp.MustCompile(`\d{1,4}(?:[-/]|\. ?)\d{1,2}(?:[-/]|\. ?)\d+`)
+var (
+	numericDatePattern = regexp.MustCompile(`\d{1,4}(?:[-/]|\. ?)\d{1,2}(?:[-/]|\. ?)\d+`)
+	dateAndTimePattern = regexp.MustCompile(numericDatePattern.String() + `(?: \d\d?\.\d\d\b)?`)
+)
 
 // certainYearPattern matches the beginning of text that is a year, and no count or amount as in "25 Feb, 12 payments".
 var certainYearPattern = regexp.MustCompile(`^(?:20\d\d|\d\d(?:$|[^\d ]| [^\pL]| $))`)
 
 // replaceCompleteDates keeps a date whose year may be another number.
 func replaceCompleteDates(title string) string {
-	title = numericDatePattern.ReplaceAllString(title, dateMarker)
+	title = dateAndTimePattern.ReplaceAllString(title, dateMarker)
 	for _, pattern := range namedDatePatterns {
 		for _, match := range slices.Backward(pattern.FindAllStringSubmatchIndex(title, -1)) {
 			if yearStart := match[2*pattern.SubexpIndex("year")]; certainYearPattern.MatchString(title[yearStart:]) {

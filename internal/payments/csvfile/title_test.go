@@ -185,6 +185,7 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 		"Amounts without decimal point", "Importi in centesimi", "Importes en céntimos", "Bedragen in centen", "Beträge in Hundertstel Euro", "Amounts x 1000",
 		"Importi in migliaia di euro", "Importes en dólares", "Amounts in forints", "Amounts in pesos", "Amounts in lakhs", "Amounts * 100", "Amounts (000)",
 		"Cent amounts", "Payments in pesos", "Payroll x1000", "Currency: baht", "Figures in K",
+		"Amounts in Lakhs", "Unit,Paise", "Beträge Tausend", "Amounts Acme Clearing, in lakhs", "Currency: EUR, Unit: Lakh",
 		"Unit,cents", "Currency;baht", "Amounts in 0.01 EUR", "Unit: 0.01 EUR", "Value: ct", "Payments are cents", "Cents", "Minor units", "Two implied decimals",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
@@ -193,6 +194,7 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 	for _, title := range []string{
 		"All amounts in EUR", "Amounts are in euros, including VAT", "Outstanding amounts January 2027", "Amounts due to suppliers", "Total amount: 1,000.00 EUR",
 		"Alle Beträge in €", "Business unit North", "Currency: EUR", "Supplier payments, week 2", "Import from the ledger",
+		"Betrag gesamt: 1.250,00 EUR", "Total amount: 1250.00 EUR; Count: 1", "Currency: EUR, Company: Acme", "Outstanding amounts Acme Clearing", "Created 2027-01-08 10.05.",
 		"Bonus of 5 per cent", "Value date 2027-01-13", "Currency,EUR", "Debtor account " + sampleIBAN,
 	} {
 		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 125000)

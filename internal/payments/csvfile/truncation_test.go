@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
 )
 
 func TestFileTruncatedWithinItsLastFieldIsRefused(t *testing.T) {
@@ -88,4 +89,15 @@ func TestLastFieldThatCannotBeCheckedNeedsItsLineBreak(t *testing.T) {
 	require.ErrorContains(t, err, "add a line break")
 	_, err = readAccounts(t, "account,member,balance\na,0,125")
 	require.ErrorContains(t, err, "add a line break")
+}
+
+func TestAccountsOfAFormedClusterAreReadWithoutTheChecksThatItsHashReplaces(t *testing.T) {
+	const text = "Balances in ct\naccount,member,balance\na,0,125"
+	var balance int64
+	options := AccountOptions{Currency: euroOptions.Currency, IsHashChecked: true}
+	require.NoError(t, ReadAccounts(t.Context(), strings.NewReader(text), options, func(accounts []payment.Account) (int, error) {
+		balance = accounts[0].Balance
+		return len(accounts), nil
+	}))
+	require.Equal(t, balance, 125)
 }
