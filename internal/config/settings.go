@@ -85,6 +85,13 @@ type GatewaySettings struct {
 	// A transfer with any other ID then needs no history. It is unset because nothing proves the list complete. Set it
 	// if the gateway cannot read those transfers. See journal/bugs/w1104-unclean-funding-id-across-agents.md.
 	UncleanLiquidityIDs *[]string `toml:"unclean_liquidity_ids"`
+	// EarlyLiquidityIDs, unless it is nil, lists the IDs and UETRs of other agents' fundings and defundings of protocol versions 2
+	// and 3. The gateway then reads none of those blocks. It is unset because nothing proves the list complete. Set it if they are
+	// offline, or if no other member was the agent. See journal/bugs/w4-liquidity-across-agents.md.
+	EarlyLiquidityIDs *[]string `toml:"early_liquidity_ids"`
+	// Version2ReturnIDs is EarlyLiquidityIDs for the member's own returns of those versions.
+	// See journal/bugs/h110-returns-need-old-history.md.
+	Version2ReturnIDs *[]string `toml:"version_2_return_ids"`
 
 	// keyStore reads TLSKey and ClientKey.
 	keyStore KeyStore

@@ -159,6 +159,9 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		},
 		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
 		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors,
+		EarlyLiquidity: dispatch.NewEarlyLiquidityIndex(dispatch.EarlyLiquidityConfig{
+			Client: g.client, Identity: identity, Directory: directory.GetGatewayPath(), DeclaredIDs: directory.Settings.Gateway.EarlyLiquidityIDs, Logger: g.logger,
+		}),
 	})
 	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
 	g.server, err = httpserver.Listen(httpserver.Config{
@@ -190,7 +193,7 @@ func (g *Gateway) createIndexes(identity outgoingindex.Identity, genesisVersion 
 	g.returns = returns.NewResolver(returns.Config{
 		Member: g.member, GenesisVersion: genesisVersion, Client: g.client, Reader: g.reader,
 		Incoming: g.incoming, Predecessors: incomingindex.NewPredecessors(g.incoming.Config),
-		Version2Returns: reconcile.NewVersion2Returns(g.client, identity, path, g.logger),
+		Version2Returns: reconcile.NewVersion2Returns(g.client, identity, path, g.directory.Settings.Gateway.Version2ReturnIDs, g.logger),
 		MaxRequests:     limits.GatewayConnections / connectionShare,
 	})
 }

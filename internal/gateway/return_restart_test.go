@@ -11,6 +11,17 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
+func TestDeclaredReturnIDsReplaceTheHistoryOfVersion2(t *testing.T) {
+	cluster, original := newScriptedClusterOfVersion(t, protocol.Version2), api.Original{ID: "p"}
+	resent := newReturn("a", "1", original)
+	cluster.missingSequence.Store(cluster.returnInVersion2Form(resent, cluster.receiveInVersion2()))
+	cluster.chain.ActivateVersion(protocol.MaxVersion)
+	cluster.advanceDays(windowDays + 1)
+	cluster.startGateway(2).requireSettled(newIncomingPayment("p", 2))
+	cluster.directories[0].Settings.Gateway.Version2ReturnIDs = &[]string{resent.ID}
+	cluster.startPayer().requireOutcomes("expired_date settled", resent, newReturn("new", "1", original))
+}
+
 func TestReturnsOfVersion2AreReadFromHistoryOnlyOnce(t *testing.T) {
 	cluster, original := newScriptedClusterOfVersion(t, protocol.Version2), api.Original{ID: "p"}
 	resent := newReturn("a", "1", original)

@@ -20,6 +20,10 @@ Reading the blocks at the upgrade would need them online just the same, and woul
 **The step that avoids it.** Give every return a date or a position. A member that cannot must keep the blocks of versions 2 and 3 in one replica's archive.
 Protocol version 5 cannot help, because its ledger starts from a state that has dropped those IDs.
 
+**Narrowed again.** The setting `gateway.version_2_return_ids` takes the IDs from the operator, who has them in an export or in the member's own books. The gateway then reads no block, also after a lost disk
+(`TestDeclaredReturnIDsReplaceTheHistoryOfVersion2`). Putting the signed file into the checkpoint was not built: it would help only a gateway that has already read the blocks, which the setting covers too.
+The case without blocks and without a list stays, by the argument above.
+
 **Test.** An expected failure in `TestResentReturnOfVersion2NeverPaysBackALaterPayment`.
 
 **Independent check.** The change was only read, with no find.

@@ -6,11 +6,11 @@
 - **Fix.** The earlier conversions are repeated on the raw bytes of the element, and references are resolved afterwards. That also covers a return whose ID derives from `MsgId`.
   Each conversion lengthens an ID, so few leave a valid one. `submit` looks up all of them, for omitted documents in Windows-1252, which includes ISO-8859-1, and in the file's own encoding.
 - **Cost.** In a cluster that began before version 4, a third pass over an XML file with non-ASCII IDs, and about four lookups for each such ID, or eight in another encoding.
-- **Still open** for a split file whose omitted documents had a third encoding or several, and for a token without `read-own`.
+- **Left open at first** for a split file whose omitted documents had a third encoding or several, and for a token without `read-own`.
   The file is then, byte for byte, an ordinary new one, and only the saved IDs differ. Four conversions out of 37 encodings make 1.9 million lookups for each ID. Refusing a token that can only pay would stop ordinary files.
 - **Failed attempt.** With candidates for every single-byte encoding, the test's third encoding was found, but its token without `read-own` still paid twice, and mixed encodings stay uncovered.
   The ID `MÄRZ` then took 98 lookups, which by the figure below makes about five minutes for an ordinary file of 10,000 such IDs. It was not kept.
-- **Tests.** `TestMisreadIDIsFoundWithCharacterReferencesAndAfterASplit`, `TestCorrectlyReadIDIsNoMisreadID`. `TestMisreadIDIsFoundAfterAnyDocumentWasSplitOff` is expected to fail.
+- **Tests.** `TestMisreadIDIsFoundWithCharacterReferencesAndAfterASplit`, `TestCorrectlyReadIDIsNoMisreadID`.
 
 **Independent check.** After 7ebecb2 had paid concatenated documents, `submit` refused the ID with a character reference and the split file, before and after the upgrade. On two cores, 10,000 non-ASCII IDs took 13 s in place of 0.4 s, and 2 s with a token that can only pay.
 
@@ -27,3 +27,14 @@ by v0.3.0 or earlier, had concatenated documents in mixed encodings, was split a
 
 **The step that avoids it.** Before submitting a part of an XML file that v0.3.0 or earlier has paid, compare its non-ASCII IDs with `viewsync export payments`.
 The unsplit file is always detected.
+
+## The gateway's own comparison
+
+The lookups were too slow, and needed a scope, only because they crossed HTTP. The paying gateway now probes its outbox for the spellings itself, for every encoding that a document can declare, applied once or
+repeatedly. It refuses the payment as `duplicate_id` if one of them is saved with the same accounts, amount and date. A refusal is no exact answer, but it pays nothing. It needs an ID that v0.3.0 really garbled, so
+it does not stop a monthly series of correctly saved IDs.
+
+**Cost.** Only in a cluster that began before version 4, and only for a payment from a pacs.008 with a non-ASCII ID. `MÄRZ-2027-17` has 116 spellings, which take 0.14 ms to list, and one probe each.
+
+**Still open** for a split file whose declarations named two or more encodings other than UTF-8, unless `submit` finds it as above, and for an ID with a character reference under a token without `read-own`.
+Each further encoding multiplies the spellings by about 35. `TestMisreadIDDoesNotPayAgainWithoutALookup` has the refusals, and the first case as an expected failure.

@@ -32,7 +32,7 @@ Now an agent must date its transfers once its filter holds a million identifiers
 A partition does not tell a rejected funding from an ordinary payment. In an upgraded cluster, an agent whose predecessor made undated payments must therefore
 date its transfers, even if it took over before the upgrade. An agent that takes over on the day of the activation may have to wait for the close, as may one that took over earlier and has settled nothing.
 
-## What remains
+## What the ledger cannot refuse
 
 - An ID that version 2 or 3 rejected, or evicted as undated, executes if a new agent gives it a date after its agent's term or the activation.
 - A rejection executes at a new agent if its agent's term ended before version 4 without a settled transfer. So does a `not_authorized` that those versions recorded.
@@ -43,16 +43,16 @@ Their states differ only in the SHA-256 digest of a whole partition, which no ru
 **Failed attempt.** Refusing in both histories is safe, and was built for the second case: every member counted as a former agent. Its test then passed. But one ordinary payment of any member before the upgrade
 stopped the only agent that the cluster ever had: its undated fundings for good, and its dated ones until the close. For the first case, the same rule refuses every funding of every later agent.
 
-Only history has the identifiers. A search of it by the gateway was designed and not built. Nothing links the blocks that have fundings, or names the former agents,
-so it reads every payment of those versions before the first funding. A cluster that has taken one such block offline could never fund again.
+## The gateway refuses it
 
-Protocol version 5 changes nothing in this proof: its first state is a function of the same digests. A motion that imports the old identifiers would protect only a cluster
-whose members have extracted them from history, and those members can give the list to the new agent instead. **The step that avoids it:** export the payments of versions 2 and 3 while
-they are online. A new agent looks for an old funding or defunding there, and never resends it.
+Only history has the identifiers. A search of it was first rejected, because one offline block would stop all fundings for good. [W1104](w1104-unclean-funding-id-across-agents.md) then showed the exit:
+the operator declares the list. `dispatch.EarlyLiquidityIndex` now reads the blocks of versions 2 and 3 at the first funding, and keeps the other members' recorded transfers in a signed file.
+An equal transfer gets the first outcome, and any other with the ID or UETR gets `duplicate_id`. A recorded `not_authorized` does not count: its sender was not the agent, and version 4 lets it use up no ID either.
 
-`TestIdentifierThatVersion2DidNotHoldIsRefusedWithALaterDate` and `TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute` show both, as expected failures.
+**Cost.** Nothing links the blocks that have fundings, or names the former agents. So even an agent without a predecessor reads every payment of those versions once, or declares an empty list, and its
+fundings get 503 until then. The time of that read in a large cluster has not been measured. A cluster that began with version 4 reads nothing. A gateway of v0.5.0 keeps the bug.
 
-Only liquidity moves between members' ID spaces: a successor's returns after `reassign-accounts` are bounded by the original's amount.
+**Tests.** `TestFundingThatVersion3RejectedDoesNotExecuteAtANewAgent` and `TestDeclaredLiquidityIDsReplaceTheHistoryOfVersion3`. They replace two expected failures that asked the ledger itself to refuse.
 
 ## Tests
 

@@ -19,7 +19,9 @@ func (t *Term) SubmitEach(ctx context.Context, rows []Row, attempt *Attempt, rep
 	added := newGroup(attempt)
 	operations := make([]*operation, len(rows))
 	var err error
-	if wait.IsClosed(t.ready) && t.lifetime.Err() == nil && t.tryFindInheritedHolders(ctx, rows) && attempt.VerifyCaller(ctx) == nil {
+	isPaying := wait.IsClosed(t.ready) && t.lifetime.Err() == nil
+	isCompared := isPaying && t.tryFindInheritedHolders(ctx, rows) && t.refuseMisreadRepeats(ctx, rows) == nil
+	if isCompared && attempt.VerifyCaller(ctx) == nil {
 		checked := t.queue.addIndependentGroup(added, rows, operations)
 		go t.runTask(func() { t.checkIndependentGroup(added) })
 		err = t.waitForSignal(ctx, checked)

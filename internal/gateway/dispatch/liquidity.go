@@ -8,11 +8,13 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// SubmitLiquidity is Submit for one funding or defunding. If another agent holds an unclean spelling of the ID of row,
-// the row gets that transfer's outcome or, with other content, duplicate_id. An outcome of its exact spelling takes precedence.
+// SubmitLiquidity is Submit for one funding or defunding. If another agent has used an identifier of row in a way that the ledger
+// does not show, because of an unclean spelling or an early protocol version, the row gets that transfer's outcome or, with other
+// content, duplicate_id. An outcome of its exact spelling takes precedence.
 func (t *Term) SubmitLiquidity(ctx context.Context, index *UncleanLiquidityIndex, row Row, attempt *Attempt) ([]Outcome, error) {
 	cleanID := payment.CleanPaymentID(row.subjects[0].Text)
-	if !index.mayContain(cleanID) {
+	early := t.config.EarlyLiquidity
+	if !index.mayContain(cleanID) && !early.isNeeded() {
 		return t.Submit(ctx, []Row{row}, attempt)
 	}
 	// The repeat of an own transfer does not wait for history.
@@ -28,8 +30,16 @@ func (t *Term) SubmitLiquidity(ctx context.Context, index *UncleanLiquidityIndex
 		return nil, fmt.Errorf("nothing was sent, because the ID could not be compared with other agents' fundings and defundings "+
 			"from before protocol version 5: %w; an export and the setting gateway.unclean_liquidity_ids can replace this comparison", err)
 	}
+	earlyRecords, err := early.findRecords(ctx, t, &row)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent, because the ID could not be compared with other agents' fundings and defundings "+
+			"of protocol versions 2 and 3: %w; an export and the setting gateway.early_liquidity_ids can replace this comparison", err)
+	}
+	if early.isDeclared(&row) {
+		row.refusal = payment.ReasonDuplicateID
+	}
 	var repeat *outgoingindex.Record
-	for _, record := range records {
+	for _, record := range append(earlyRecords, records...) {
 		row.refusal = payment.ReasonDuplicateID
 		if row.matchesRecord(record) {
 			repeat = record

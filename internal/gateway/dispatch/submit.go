@@ -128,6 +128,9 @@ func (t *Term) executeRows(ctx context.Context, rows []Row, attempt *Attempt) ([
 	if err := t.findInheritedHolders(ctx, rows); err != nil {
 		return nil, err
 	}
+	if err := t.refuseMisreadRepeats(ctx, rows); err != nil {
+		return nil, err
+	}
 	originals := t.queue.returns.acquireOriginals(rows)
 	defer func() {
 		for _, original := range originals {

@@ -38,7 +38,10 @@ type Config struct {
 	Sealer Sealer
 	Audit  *audit.Log
 	// Predecessors has every predecessor that the member had at the term's claim.
-	Predecessors *incomingindex.Predecessors
+	Predecessors   *incomingindex.Predecessors
+	EarlyLiquidity *EarlyLiquidityIndex
+	// MayHaveMisreadIDs is the result of iso20022.MayHaveMisreadIDs for the cluster.
+	MayHaveMisreadIDs bool
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// GetVersion returns a protocol version that the cluster has reached.

@@ -82,6 +82,9 @@ func (x *UncleanLiquidityIndex) mayContain(cleanID string) bool {
 // findRecords returns the unexpired transfers of other agents that have an unclean spelling of cleanID. It fails if it
 // has found none and cannot exclude one.
 func (x *UncleanLiquidityIndex) findRecords(ctx context.Context, term *Term, cleanID string) ([]*outgoingindex.Record, error) {
+	if !x.mayContain(cleanID) {
+		return nil, nil
+	}
 	listing, isFinal, err := x.queryListing(ctx, term)
 	if err != nil {
 		return nil, err

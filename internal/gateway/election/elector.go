@@ -58,6 +58,8 @@ type Config struct {
 	CheckTokenFiles func() error
 	// Predecessors finds the payments of the former members whose accounts the member owns.
 	Predecessors *incomingindex.Predecessors
+	// EarlyLiquidity checks every funding and defunding.
+	EarlyLiquidity *dispatch.EarlyLiquidityIndex
 	// UncleanLiquidity checks the fundings and defundings that a standby of v0.4.0 forwards.
 	UncleanLiquidity *dispatch.UncleanLiquidityIndex
 	// DayLength is the usual length of a business day.

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -288,7 +289,8 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	own := &ownTerm{
 		Term: dispatch.NewTerm(ctx, dispatch.Config{
 			Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, Audit: c.config.Audit, DayLength: c.config.DayLength, GetVersion: c.getVersion,
-			Predecessors: c.config.Predecessors,
+			Predecessors: c.config.Predecessors, EarlyLiquidity: c.config.EarlyLiquidity,
+			MayHaveMisreadIDs: iso20022.MayHaveMisreadIDs(c.config.Client.GetEpochs().GetCommittee(0).Version),
 		}),
 		credential: c.secrets.authenticate(sealed),
 	}

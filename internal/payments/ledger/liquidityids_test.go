@@ -151,21 +151,23 @@ func TestAgentWithOnlySettledFundingsBeforeVersion4RestrictsNoSuccessor(t *testi
 	}
 }
 
-func TestIdentifierThatVersion2DidNotHoldIsRefusedWithALaterDate(t *testing.T) {
-	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
-	_, successor := h.rejectFunding(0)
-	h.beginVersion4().applyMotion("settlement-agent 1")
-	dated := successor.execute(h.encodeFunding("rejected", "", firstDay))
-	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, dated.Reason, payment.ReasonExpiredDate) })
-}
-
-func TestRejectionOfAFormerAgentThatSettledNothingDoesNotExecute(t *testing.T) {
-	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2()
-	_, successor := h.rejectFunding(0)
+func TestNewFundingSettlesAfterManyEvictions(t *testing.T) {
+	const evictedCount, newCount = 200_000, 100
+	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2().beginVersion4()
+	successor := h.openSession(2, 1).claimFence()
 	h.applyMotion("settlement-agent 1")
-	h.beginVersion4()
-	resent := successor.execute(h.encodeFunding("rejected", "", 0))
-	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { require.Equal(t, resent.Reason, payment.ReasonExpiredDate) })
+	for index := range evictedCount {
+		key := computeShortHash(idHashDomain, fmt.Append(nil, "evicted-", index))
+		h.ledger.state.liquidity.addToFilter(&liquidityRecord{Keys: [...]shortHash{key, key}, Partition: firstDay})
+	}
+	refusedCount := 0
+	for index := range newCount {
+		if successor.execute(h.encodeFunding(fmt.Sprint("new-", index), "", firstDay)).Reason != payment.ReasonNone {
+			refusedCount++
+		}
+	}
+	require.Equal(t, refusedCount < newCount/2, true)
+	knownbug.ExpectFailure(t, "W2009", func(t testing.TB) { require.Equal(t, refusedCount, 0) })
 }
 
 func TestUndatedIdentifierIsRefusedLongAfterItsEviction(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -72,11 +71,4 @@ func TestCorrectlyReadIDIsNoMisreadID(t *testing.T) {
 	}
 	concatenated := formatDocument("ISO-8859-1", "1") + formatDocument("UTF-8", "MÄRZ")
 	require.ErrorContains(t, checkMisreadRepeats(t, concatenated, "", false), "lacks read-own")
-}
-
-func TestMisreadIDIsFoundAfterAnyDocumentWasSplitOff(t *testing.T) {
-	text := formatDocument("UTF-8", "MÄRZ")
-	for _, err := range []error{checkMisreadRepeats(t, text, "M√ÑRZ", true), checkMisreadRepeats(t, text, "MÃ„RZ", false)} {
-		knownbug.ExpectFailure(t, "W251", func(t testing.TB) { require.ErrorContains(t, err, "misread ID") })
-	}
 }

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/signedfile"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -28,12 +29,13 @@ const (
 // a return without a date the one of its original, so the outbox drops IDs that must never expire. They are read from
 // history when a call first needs them, and kept in a signed file. It is safe for concurrent use.
 type Version2Returns struct {
-	client  *client.Client
-	member  protocol.MemberID
-	cluster protocol.Hash
-	path    string
-	logger  *slog.Logger
-	// savedCursor and savedKey are those of the file at path. Only Run uses them.
+	client *client.Client
+	member protocol.MemberID
+	file   signedfile.File
+	// isDeclared means that idHashes is the operator's list, and that no history is read.
+	isDeclared bool
+	logger     *slog.Logger
+	// savedCursor and savedKey are those of file. Only Run uses them.
 	savedCursor protocol.Sequence
 	savedKey    ed25519.PrivateKey
 	// targets passes the last block to read to Run.
@@ -47,13 +49,21 @@ type Version2Returns struct {
 	delay error
 }
 
-// NewVersion2Returns returns an empty set for the member of connection. It grows only while Run is running.
-func NewVersion2Returns(connection *client.Client, identity outgoingindex.Identity, directory string, logger *slog.Logger) *Version2Returns {
-	return &Version2Returns{
-		client: connection, member: identity.Member, cluster: identity.Cluster, path: filepath.Join(directory, returnsFileName), logger: logger,
+// NewVersion2Returns returns the set for the member of connection. It is complete if declaredIDs, the setting
+// gateway.version_2_return_ids, is not nil. Otherwise it is empty, and grows only while Run is running.
+func NewVersion2Returns(connection *client.Client, identity outgoingindex.Identity, directory string, declaredIDs *[]string, logger *slog.Logger) *Version2Returns {
+	v := &Version2Returns{
+		client: connection, member: identity.Member, isDeclared: declaredIDs != nil, logger: logger,
+		file:     signedfile.File{Path: filepath.Join(directory, returnsFileName), Context: "viewsync version 2 returns " + string(identity.Cluster[:])},
 		targets:  make(chan protocol.Sequence, 1),
 		idHashes: map[[16]byte]bool{}, delay: errors.New("it has read no block yet"),
 	}
+	if v.isDeclared {
+		for _, paymentID := range *declaredIDs {
+			v.idHashes[hashCleanPaymentID(paymentID)] = true
+		}
+	}
+	return v
 }
 
 func hashPaymentID(paymentID []byte) [16]byte {
@@ -65,9 +75,9 @@ func hashCleanPaymentID(paymentID string) [16]byte {
 	return hashPaymentID([]byte(payment.CleanPaymentID(paymentID)))
 }
 
-// findVersion2Blocks bounds the blocks of versions 2 and 3 up to block end, since a gateway of version 2 may sign under
+// FindVersion2Blocks bounds the blocks of versions 2 and 3 up to block end, since a gateway of version 2 may sign under
 // either. From version 4 the ledger keeps its returns for ever. There is none unless after is less than last.
-func findVersion2Blocks(epochs *protocol.Epochs, end protocol.Sequence) (after, last protocol.Sequence) {
+func FindVersion2Blocks(epochs *protocol.Epochs, end protocol.Sequence) (after, last protocol.Sequence) {
 	for epoch := range epochs.Latest().Epoch + 1 {
 		switch committee := epochs.GetCommittee(epoch); {
 		case committee.Version >= protocol.Version4:
@@ -81,10 +91,10 @@ func findVersion2Blocks(epochs *protocol.Epochs, end protocol.Sequence) (after, 
 
 // IsCovered reports whether HasID covers the blocks up to end.
 func (v *Version2Returns) IsCovered(end protocol.Sequence) bool {
-	after, last := findVersion2Blocks(v.client.GetEpochs(), end)
+	after, last := FindVersion2Blocks(v.client.GetEpochs(), end)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return max(v.cursor, after) >= last
+	return v.isDeclared || max(v.cursor, after) >= last
 }
 
 // WaitUntilCovered makes Run read the blocks up to end, and waits for that. Run continues after ctx has ended.
@@ -105,7 +115,7 @@ func (v *Version2Returns) describeDelay() error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return fmt.Errorf("give each new return a date or the position of its original, or retry once the gateway has read the member's "+
-		"returns of protocol version 2: %w", v.delay)
+		"returns of protocol version 2: %w; an export and the setting gateway.version_2_return_ids can replace that", v.delay)
 }
 
 // HasID reports whether a return that has been read has paymentID, in any spelling.
@@ -123,6 +133,9 @@ func (v *Version2Returns) updateState(update func()) {
 
 // Run reads the blocks that calls wait for, until ctx ends.
 func (v *Version2Returns) Run(ctx context.Context) {
+	if v.isDeclared {
+		return
+	}
 	v.loadFile(v.client.GetPrivateKey())
 	saveChanges := func() {
 		if err := v.saveFile(v.client.GetPrivateKey()); err != nil {
@@ -136,7 +149,7 @@ func (v *Version2Returns) Run(ctx context.Context) {
 			saveChanges()
 		case target := <-v.targets:
 			epochs := v.client.GetEpochs()
-			after, last := findVersion2Blocks(epochs, target)
+			after, last := FindVersion2Blocks(epochs, target)
 			for id, key := range epochs.Latest().ClientKeys {
 				if key.Member == v.member && v.readKey(ctx, protocol.KeyID(id), max(after, v.cursor), last) != nil {
 					return

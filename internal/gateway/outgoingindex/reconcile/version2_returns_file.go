@@ -3,32 +3,21 @@ package reconcile
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"io"
-	"os"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/support/durablefile"
 )
 
 const (
-	// returnsFileName holds a signature of the rest by the gateway key, the cursor, and the hashes of the IDs.
+	// returnsFileName holds the cursor and the hashes of the IDs, signed by the gateway key.
 	returnsFileName = "version-2-returns"
 	cursorSize      = 8
 )
 
-func (v *Version2Returns) getSignatureOptions() *ed25519.Options {
-	return &ed25519.Options{Context: "viewsync version 2 returns " + string(v.cluster[:])}
-}
-
 // loadFile ignores a file that is missing, unreadable or not signed by key, since history replaces it.
 func (v *Version2Returns) loadFile(key ed25519.PrivateKey) {
-	data, err := os.ReadFile(v.path)
-	if err != nil || len(data) < ed25519.SignatureSize+cursorSize {
-		return
-	}
-	signature, content := data[:ed25519.SignatureSize], data[ed25519.SignatureSize:]
-	if ed25519.VerifyWithOptions(key.Public().(ed25519.PublicKey), content, signature, v.getSignatureOptions()) != nil {
+	content, isValid := v.file.Read(key)
+	if !isValid || len(content) < cursorSize {
 		return
 	}
 	v.updateState(func() {
@@ -49,13 +38,7 @@ func (v *Version2Returns) saveFile(key ed25519.PrivateKey) error {
 	for idHash := range v.idHashes {
 		content = append(content, idHash[:]...)
 	}
-	err := durablefile.Replace(v.path, 0o600, func(output io.Writer) error {
-		signature, err := key.Sign(nil, content, v.getSignatureOptions())
-		if err == nil {
-			_, err = output.Write(append(signature, content...))
-		}
-		return err
-	})
+	err := v.file.Write(key, content)
 	if err == nil {
 		v.savedCursor, v.savedKey = v.cursor, key
 	}

@@ -17,7 +17,7 @@ func TestReturnsAreReadFromVersions2And3(t *testing.T) {
 		epochs = epochs.Append(&protocol.EpochProof{Last: &protocol.Block{
 			Epoch: current.Epoch, Sequence: 10 * protocol.Sequence(current.Version), Change: &protocol.EpochChange{Next: next},
 		}})
-		after, last := findVersion2Blocks(epochs, 99)
+		after, last := FindVersion2Blocks(epochs, 99)
 		require.Equal(t, [2]protocol.Sequence{after, last}, [2]protocol.Sequence{10, expectedLast})
 	}
 }
