@@ -8,6 +8,7 @@ import (
 func FuzzOwnerResponses(f *testing.F) {
 	f.Add(EncodeOwners([]int32{NoMember, 3}))
 	f.Add(EncodeHandovers([]KeyHandover{{Key: 1, RecipientKey: 2}}))
+	f.Add(EncodeAccountDigests([]AccountDigest{{1}}))
 	f.Add(EncodeBankCodeListing(&BankCodeListing{Revision: 1, FormerMembers: []FormerMember{{1, 2}}, Codes: []BankCodeOwner{{Member: 3}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		encoded := data
@@ -16,6 +17,9 @@ func FuzzOwnerResponses(f *testing.F) {
 		}
 		if handovers, err := DecodeHandovers(data); err == nil {
 			encoded = EncodeHandovers(handovers)
+		}
+		if digests, err := DecodeAccountDigests(data); err == nil {
+			encoded = EncodeAccountDigests(digests)
 		}
 		// A boolean decodes from any byte, so only the size of a listing is canonical.
 		if listing, err := DecodeBankCodeListing(data); err == nil && len(EncodeBankCodeListing(listing)) != len(data) {
