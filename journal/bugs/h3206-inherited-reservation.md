@@ -11,6 +11,7 @@ The ledger's rule alone left the amount reserved on a real cluster, because the 
 
 A release repeats the transfer, so nobody could release a payment whose block had left the window and gone offline while both gateways were down. In version 6, the ledger refunds an overdue reservation
 when it drops the partition that holds it. No lookup can find that payment any more, so none misses its outcome. `TestReservationIsReleasedWhenItsRecordExpires` shows it.
+The first version did not wait, and the client record, whose days are very short, found reservations without an outcome after outages of a few seconds. The ledger now leaves 30 s to the gateways.
 An undated payment is not refunded in this way, since its lookup would stay pending for ever, and a release without the transfer would be an encoding that gateways of v0.5.0 skip.
 
 ## The release at an epoch change

@@ -47,7 +47,11 @@ func (p *payer) getRetentionCutoff(cutoff payment.Date) payment.Date {
 	return cutoff
 }
 
-// releaseAbandonedReservations releases each undecided, dated reservation whose deadline has passed and whose partition has
+// abandonmentDelay leaves a release, which has an outcome in history, to the gateways first. It matters only in a trial
+// cluster whose business days last seconds.
+const abandonmentDelay = 30 * time.Second
+
+// releaseAbandonedReservations releases each undecided, dated reservation that is overdue by abandonmentDelay and whose partition has
 // been dropped. A decision repeats the transfer, whose block may then be offline, and no gateway holds the payment any more.
 func (ledger *Ledger) releaseAbandonedReservations(blockTime time.Time) {
 	s := ledger.state
@@ -61,7 +65,7 @@ func (ledger *Ledger) releaseAbandonedReservations(blockTime time.Time) {
 			if s.findDay(position.Sequence, position.Sequence).Partition >= cutoff {
 				break
 			}
-			if reserved.isDated && !reserved.isDecided() && reserved.deadline.HasPassed(blockTime) {
+			if reserved.isDated && !reserved.isDecided() && reserved.deadline.HasPassed(blockTime.Add(-abandonmentDelay)) {
 				ledger.table.addBalance(int(reserved.debtor), reserved.amount)
 				s.reservations.removeIncoming(payer, position, reserved)
 				abandoned = append(abandoned, position)

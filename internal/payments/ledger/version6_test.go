@@ -123,6 +123,18 @@ func TestReservationIsReleasedWhenItsRecordExpires(t *testing.T) {
 	h.payer.requireVerdict(undated, payment.VerdictRelease, payment.ReasonExpired)
 }
 
+func TestGatewaysHaveTimeToReleaseAReservationAfterShortDays(t *testing.T) {
+	start := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	h := newAcceptanceHarness(t, Rules{DuplicateWindowDays: 1, Schedule: Schedule{DaySeconds: 1, Origin: start.Unix()}})
+	h.beginVersion6()
+	today := h.payer.execute(payment.AppendReadPayer(nil)).Today
+	h.payer.requireReason(encodePayment(payment.Transfer{Date: today, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(start)}), payment.ReasonReserved)
+	h.block.Time = start.Add(abandonmentDelay)
+	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 10)
+	h.block.Time = h.block.Time.Add(time.Second)
+	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 0)
+}
+
 func TestSuccessorPaysOnlyAfterANewClaim(t *testing.T) {
 	h := newHarness(t, Rules{}).beginVersion2().beginVersion6()
 	successor := h.openSession(0, 1).claimFence()

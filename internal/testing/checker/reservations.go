@@ -211,7 +211,7 @@ func (l *sequentialLedger) releaseAbandonedReservations(call *ledgerCall) {
 		return
 	}
 	for position, reserved := range maps.Clone(l.acceptance.reservations) {
-		isOverdue := reserved.outcome == nil && call.time.ToTime().After(time.UnixMilli(int64(reserved.transfer.ExpiresAt)))
+		isOverdue := reserved.outcome == nil && call.time.ToTime().Sub(time.UnixMilli(int64(reserved.transfer.ExpiresAt))) > 30*time.Second
 		if isOverdue && reserved.transfer.Date != 0 && reserved.day < l.getRetentionCutoff(l.getPayer(reserved.debtor.owner)) {
 			l.acceptance.reservedAmounts[reserved.debtor.index] -= reserved.transfer.Amount
 			l.acceptance.removeReservation(position)
