@@ -157,7 +157,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		OutboxOptions: []outgoingindex.Option{
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
-		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, CheckTokenFiles: authenticator.CheckLoadAge,
+		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, ListValidHashes: authenticator.ListValidHashes, CheckTokenFiles: authenticator.CheckLoadAge,
 		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors,
 		EarlyLiquidity: dispatch.NewEarlyLiquidityIndex(dispatch.EarlyLiquidityConfig{
 			Client: g.client, Identity: identity, Directory: directory.GetGatewayPath(), DeclaredIDs: directory.Settings.Gateway.EarlyLiquidityIDs, Logger: g.logger,

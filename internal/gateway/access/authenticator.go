@@ -183,6 +183,17 @@ func (a *Authenticator) checkRevocations(byHash map[config.Hex32]*Definition) er
 	return nil
 }
 
+// ListValidHashes returns, in the encoding of Revocations, the hashes that are not in it and that would end a token.
+func (a *Authenticator) ListValidHashes() []byte {
+	var hashes []config.Hex32
+	for hash, definition := range *a.byHash.Load() {
+		hashes = append(append(hashes, hash), definition.absentMarkers...)
+	}
+	var valid Revocations
+	valid.addHashes(slices.DeleteFunc(hashes, a.Revocations.hasHash))
+	return valid.Encode()
+}
+
 // isTransient reports whether err says nothing about the file, as when no file descriptor is free.
 func isTransient(err error) bool {
 	_, isPathError := errors.AsType[*fs.PathError](err)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/client"
@@ -52,8 +53,10 @@ type Config struct {
 	OutboxOptions []outgoingindex.Option
 	// FindSnapshot may be nil.
 	FindSnapshot recordstore.SnapshotFinder
-	// Revocations, unless it is nil, is exchanged with the member's other gateways in probes.
+	// Revocations is exchanged with the member's other gateways in probes, and through records in the outbox.
 	Revocations RevocationSet
+	// ListValidHashes returns, in the encoding of Revocations, the hashes whose revocation would end a token of this gateway.
+	ListValidHashes func() []byte
 	// CheckTokenFiles, unless it is nil, returns an error while requests wait for the check of their tokens.
 	CheckTokenFiles func() error
 	// Predecessors finds the payments of the former members whose accounts the member owns.
@@ -76,6 +79,8 @@ type Elector struct {
 	secrets *peerSecrets
 	// changes wakes Run, because a request needs a payer or the ledger may have changed.
 	changes chan struct{}
+	// hasUnrecordedRevocations is set by a term that has ended before it had recorded all of Config.Revocations.
+	hasUnrecordedRevocations atomic.Bool
 	// outboxOpened is closed once outbox is set.
 	outboxOpened chan struct{}
 	// discoveryEnded ends WaitForRevocations. endDiscovery closes it, and may be called repeatedly.

@@ -75,8 +75,12 @@ func (e *Elector) checkRevocationDigest(digest []byte) error {
 // announceRevocations requests a payer whenever the set has grown, until ctx ends. Gateways find each other only through
 // a claim, so idle ones would exchange nothing.
 func (e *Elector) announceRevocations(ctx context.Context) {
-	for announcedSize := 0; e.config.Revocations != nil && wait.Sleep(ctx, probeInterval) == nil; {
-		if size := len(e.config.Revocations.Encode()); size > announcedSize {
+	for announcedSize := 0; wait.Sleep(ctx, probeInterval) == nil; {
+		size := len(e.config.Revocations.Encode())
+		// The payer may still be the term that has ended.
+		_, isPaying := e.getCurrentPayer().(*ownTerm)
+		needsRecord := !isPaying && e.hasUnrecordedRevocations.Swap(false)
+		if size > announcedSize || needsRecord {
 			announcedSize = size
 			e.requestPayer()
 		}

@@ -43,6 +43,7 @@ func (c *candidate) run(ctx context.Context) error {
 	c.goroutines.Go(func() { c.pollLedger(ctx) })
 	c.goroutines.Go(func() { c.reportHealth(ctx) })
 	c.goroutines.Go(func() { c.announceRevocations(ctx) })
+	c.goroutines.Go(func() { c.followRecordedRevocations(ctx) })
 	for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 		startTime := time.Now()
 		if err := c.runSession(ctx); ctx.Err() == nil {
@@ -310,9 +311,13 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 			return err
 		}
 	}
+	if err := c.learnRevocations(ctx, c.outbox, c.config.ListValidHashes()); err != nil {
+		return err
+	}
 	c.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
 	own.Start(state, floor)
 	c.goroutines.Go(func() { c.keepClaimReadable(own, *state, sealed) })
+	c.goroutines.Go(func() { c.keepRevocationsRecorded(own) })
 	c.replacePayer(nil, own)
 	defer c.replacePayer(own, nil)
 	return own.Run(session, c.changes)

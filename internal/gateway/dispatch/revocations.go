@@ -1,0 +1,65 @@
+package dispatch
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/payment"
+)
+
+// maxRevocationsPerCall bounds the records that precede the queued payments at once.
+const maxRevocationsPerCall = 256
+
+// RevokedHash is an element of a member's set of revocations.
+type RevokedHash = [sha256.Size]byte
+
+// newRevocationRecord returns the refusal that stands for hash. All members can read it, so it has only a hash of hash.
+// A caller can cause a refusal with its subject, but cannot choose a digest. It is dated, because the rebuild of an outbox
+// needs the block of an undated record for ever.
+func newRevocationRecord(hash RevokedHash) payment.Refusal {
+	const subjectSize = 12
+	derived := sha256.Sum256(slices.Concat([]byte("viewsync revocation "), hash[:]))
+	return payment.Refusal{
+		Subject: payment.Subject{Kind: payment.SubjectPaymentID, Text: "revocation-" + hex.EncodeToString(derived[:subjectSize])},
+		Reason:  payment.ReasonNotAuthorized, Digest: payment.RequestDigest(derived[subjectSize:]), Date: payment.CurrentDay,
+	}
+}
+
+// RecordRevocations commits, for each of hashes, a record that every outbox of the member holds for one duplicate window.
+func (t *Term) RecordRevocations(ctx context.Context, hashes []RevokedHash) error {
+	for chunk := range slices.Chunk(hashes, maxRevocationsPerCall) {
+		records := make([]payment.Refusal, len(chunk))
+		for index, hash := range chunk {
+			records[index] = newRevocationRecord(hash)
+		}
+		if err := t.orderRecords(ctx, records); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindRevocations returns those of hashes for which outbox holds a record of RecordRevocations.
+func (m *ReadMonitor) FindRevocations(ctx context.Context, outbox *outgoingindex.Outbox, hashes []RevokedHash) (revoked []RevokedHash, _ error) {
+	// A record follows a claim, so it is never in the first block.
+	const firstSequence = 1
+	records := make([]payment.Refusal, len(hashes))
+	subjects := make([]payment.Subject, len(hashes))
+	for index, hash := range hashes {
+		records[index] = newRevocationRecord(hash)
+		subjects[index] = records[index].Subject
+	}
+	matches, err := readDetached(ctx, m, func() (matches []outgoingindex.Match, err error) {
+		m.timeRead(func() { matches, err = outbox.Find(subjects, firstSequence) })
+		return matches, err
+	})
+	for index, match := range matches {
+		if slices.ContainsFunc(match.Refusals, func(found outgoingindex.RecordedRefusal) bool { return found.Digest == records[index].Digest }) {
+			revoked = append(revoked, hashes[index])
+		}
+	}
+	return revoked, err
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/gateway/access"
+	"mirova.example/viewsync/internal/gateway/dispatch"
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+// revokeAndStop revokes a token at the only running gateway, and stops that once it has recorded the revocation. It returns
+// the secret and a directory that has the token's file.
+func (c *scriptedCluster) revokeAndStop() (secret string, stale *config.Directory) {
+	leaked := c.startPayer().newScopedCaller(access.ScopePay)
+	stale = c.newStandbyDirectory(1)
+	leaked.copyTokens(stale)
+	leaked.requireSettled(newPayment("before", "1"))
+	leaked.revokeToken(access.ScopePay)
+	leaked.waitUntilRefused()
+	hashes := []dispatch.RevokedHash{dispatch.RevokedHash(leaked.gateway.authenticator.Revocations.Encode())}
+	outbox, _ := leaked.gateway.elector.GetOutbox()
+	require.WaitUntil(c.t, time.Minute, "the revocation is recorded", func() bool {
+		revoked, err := dispatch.NewReadMonitor(nil).FindRevocations(c.t.Context(), outbox, hashes)
+		require.NoError(c.t, err)
+		return len(revoked) == 1
+	})
+	leaked.stop()
+	return leaked.token, stale
+}
+
+func TestGatewayThatMissedARevocationRefusesTheFirstPayment(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	secret, stale := cluster.revokeAndStop()
+	successor := startGateway(t, stale)
+	leaked := *successor
+	leaked.token = secret
+	leaked.requireError(http.MethodPost, api.PaymentsPath, newPayment("after", "4"), http.StatusUnauthorized, api.CodeUnauthorized, "")
+	successor.requireSettled(newPayment("valid", "2"))
+	cluster.requireTotalPaid(300)
+	require.Equal(t, len(successor.listPayments()), 2)
+}
+
+func TestIdleGatewayLearnsARevocationFromItsOutbox(t *testing.T) {
+	secret, stale := newScriptedCluster(t).revokeAndStop()
+	leaked := *startGateway(t, stale)
+	leaked.token = secret
+	leaked.waitUntilRefused()
+}
