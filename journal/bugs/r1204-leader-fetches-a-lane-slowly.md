@@ -1,15 +1,27 @@
-# R1204: a leader fetches a withheld lane too slowly
+# R1204 and R2044: a leader fetched a withheld lane too slowly
 
-Open. [A review](../timing-review.md) found it, with two faulty voters that send the leader no batches and answer no lane request. `withheld_batches_test.go` has its expected failure.
+**Found by** [a review](../timing-review.md), and by seeds 8010302 and 8069633 of de7f2bef in [the final check](../final-check.md).
 
-**Seed 8010302 of de7f2bef** shows a variant with one faulty voter of four. The leader had quarantined that voter for an invalid signature, and so dropped its batches, while the followers held and acknowledged them.
-The leader fetched that lane from the followers in five responses of 4 to 8 batches, 0.17 to 0.28 s apart, although each answer took about 25 ms. The origin sent about 40 batches a second, so the backlog grew, and a correct
-follower sent SUSPECT for the deadline. The run ends at that check. No safety check had failed.
+**Symptom.** Faulty voters sent their batches to all but the leader, and answered no lane request. Correct followers suspected the correct leader, by the deadline or the score.
+In both seeds, the leader had quarantined such an origin, and so dropped its batches.
 
-**Likely cause.** A response ends at 256 KiB or at the first batch that is younger than the push timeout, and the leader waits again before it asks for the rest. That the first case has the same cause is a guess.
+**Causes.**
 
-**Not tried:** the leader asks again at once after a response that was not empty.
+- The leader waited one push timeout for a batch, and nearly one more between two rounds of requests. That timeout includes four times the queueing delay, which is the mean round trip less the lowest.
+  With jitter, or for 10 s after a route has become longer, it was 0.22 to 0.38 s. The followers' deadline of 0.75 s has no such term. The first round went to the silent origin, so each batch cost two such waits.
+  In seed 8069633 (R2044), the leader got 296 batches at 6.21 s, asked for the rest at 6.55 s, and was suspected at 6.57 s.
+- A response ended at 256 KiB. One lane weight needed eleven rounds, so a single burst of 2.8 MB replaced the leader in every seed, without any jitter.
+- Several peers send the same batches in each round, which used up their budgets of 1 MiB before a burst of 5.5 MB had arrived.
 
-```sh
-go run ./cmd/viewsync-simulate --first-seed 8010302 --seed-count 1 --liars always --trace
-```
+**Fix.** The leader's fetches are urgent: without the queueing term, with responses of 1 MiB for pending commits, and with a budget of their own. No message changed.
+A server of v0.5.0 answers as before, and a leader of v0.5.0 accepts the larger responses.
+
+**Failed attempt.** Urgent fetches under congestion too. `TestBacklogOfATwoMinuteSplitDrainsWithinTwoMinutes` had 280 view changes in 32 seeds, against a limit of 192, and one seed did not drain.
+With the rule that a congested replica neither makes nor serves urgent fetches, it has 143.
+
+**Wrong guess.** The limit on a response was taken for the cause of the first case, whose batches have 1 KB.
+
+**Cost.** A faulty leader can fetch 8 MiB more from each peer. A congested leader still fetches as slowly as before.
+
+**Tests.** `TestCorrectLeaderKeepsItsViewUnderLoadBesideVotersThatWithholdBatches`, and `TestLeaderFetchesAWithheldLaneWithinItsDeadline`, whose four cases all failed without the fix.
+The two seeds prove nothing about it: they are other executions since de7f2bef, and passed before the fix too.

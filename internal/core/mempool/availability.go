@@ -24,8 +24,8 @@ type Availability struct {
 
 	// claims is indexed by origin, then by peer. The list of an origin is nil until its lane is acknowledged.
 	claims [][]claim
-	// serveBudgets is indexed by peer.
-	serveBudgets []tokenbucket.Bucket
+	// serveBudgets and urgentServeBudgets are indexed by peer.
+	serveBudgets, urgentServeBudgets []tokenbucket.Bucket
 
 	pacer     *environment.Pacer
 	createdAt time.Duration
@@ -49,7 +49,8 @@ func NewAvailability(lanes *Lanes) *Availability {
 	count := len(lanes.lanes)
 	return &Availability{
 		Lanes: lanes, claims: make([][]claim, count), serveBudgets: make([]tokenbucket.Bucket, count),
-		pacer: environment.NewPacer(lanes.runtime), createdAt: lanes.runtime.Now(),
+		urgentServeBudgets: make([]tokenbucket.Bucket, count),
+		pacer:              environment.NewPacer(lanes.runtime), createdAt: lanes.runtime.Now(),
 	}
 }
 

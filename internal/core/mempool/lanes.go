@@ -34,6 +34,8 @@ type Lanes struct {
 	lanes []lane
 	// isLeader is set while this replica leads the entered view, and so checks every batch.
 	isLeader bool
+	// leader leads the entered view.
+	leader protocol.MemberID
 	// Any state but ReceiverCurrent defers signature checks, since most batches commit before this replica can vote again.
 	state protocol.ReceiverState
 	// receivers is indexed by member.
@@ -81,8 +83,15 @@ func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 
 // EnterView starts the signature checks that are this replica's duty in view.
 func (l *Lanes) EnterView(view protocol.View) {
-	l.isLeader = view > 0 && l.committee.Leader(view) == l.peers.Self()
+	l.leader = l.committee.Leader(view)
+	l.isLeader = view > 0 && l.leader == l.peers.Self()
 	l.startChecks()
+}
+
+// FetchesUrgently reports whether member is the leader, which must fetch withheld batches within its deadline. Under
+// congestion, missing batches are probably queued, and further copies would delay them.
+func (l *Lanes) FetchesUrgently(member protocol.MemberID) bool {
+	return member == l.leader && !l.wasCongested()
 }
 
 // SetState takes this replica's state, and reports whether it has changed.

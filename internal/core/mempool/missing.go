@@ -89,5 +89,5 @@ func (a *Availability) getDelay(c *claim) time.Duration {
 		backlog := min(a.peers.GetBacklog(c.First.Origin, protocol.ClassBatch), a.committee.BaseTimeout)
 		wait = min(wait, a.runtime.Now()-c.awaitedAt-backlog)
 	}
-	return wait - a.timing.GetPushTimeout()
+	return wait - a.timing.GetLaneTimeout(a.FetchesUrgently(a.peers.Self()))
 }

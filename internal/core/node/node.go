@@ -164,7 +164,7 @@ func (n *Node) tick() {
 	n.peers.RecordOwnProgress(n.GetLastExecuted(), n.IsVoting())
 	n.confirmMembership()
 	n.instance.Tick()
-	n.scheduler.FetchLanes(n.instance.ListLaneSources)
+	n.scheduler.FetchLanes(n.instance.Lanes().FetchesUrgently(n.peers.Self()), n.instance.ListLaneSources)
 	n.discovery.Tick()
 	n.startup.Tick()
 	n.peerCounters.Tick()

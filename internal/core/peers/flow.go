@@ -130,6 +130,15 @@ func (t *Timing) GetPushTimeout() time.Duration {
 	return t.GetBatchLag() + t.TickInterval() + 4*max(t.meanRoundTrip-t.distance, 0)
 }
 
+// GetLaneTimeout returns for how long a voter waits for a batch that peers have acknowledged. An urgent fetch makes
+// no allowance for jitter, because the leader's deadline makes none.
+func (t *Timing) GetLaneTimeout(isUrgent bool) time.Duration {
+	if isUrgent {
+		return t.GetBatchLag() + t.TickInterval()
+	}
+	return t.GetPushTimeout()
+}
+
 // GetBroadcastTime returns the time that a correct replica may need to send size bytes to every other voter.
 func (t *Timing) GetBroadcastTime(size int) time.Duration {
 	return time.Duration(size) * time.Duration(t.committee.VoterCount()-1) * (time.Second / minSpareUplinkRate)

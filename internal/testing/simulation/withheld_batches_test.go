@@ -1,11 +1,11 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -40,13 +40,73 @@ func measureViewBesideWithheldBatches(t *testing.T, seed uint64) (view protocol.
 	return view
 }
 
-// About every second seed shows the bug.
+// If the leader waits for withheld batches as long as a follower does, some of the seeds fail.
 func TestCorrectLeaderKeepsItsViewUnderLoadBesideVotersThatWithholdBatches(t *testing.T) {
 	const seedCount = 16
 	t.Parallel()
-	view := protocol.View(1)
-	for seed := uint64(0); view == 1 && seed < seedCount; seed++ {
-		view = measureViewBesideWithheldBatches(t, seed)
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, measureViewBesideWithheldBatches(t, seed), 1)
+		})
 	}
-	knownbug.ExpectFailure(t, "R1204", func(t testing.TB) { require.Equal(t, view, 1) })
+}
+
+// sendBatchesToFollowers makes origin send batchCount batches to all but the leader in each interval. It acknowledges the
+// latest ones at once, so the leader asks it first.
+func sendBatchesToFollowers(s *Simulation, origin protocol.MemberID, batchCount, kilobytes int, interval time.Duration) {
+	const minAcknowledgedCount = 8
+	var batches []*protocol.Batch
+	followers := s.ListReplicas(s.GetLeader(), origin)
+	s.Drop(MatchKinds(protocol.KindInventory).SentBy(origin))
+	repeatEvery(s, interval, func() {
+		for range batchCount {
+			position := protocol.Position{Incarnation: 1, Number: uint64(len(batches) + 1)}
+			request := newUnregisteredRequest(s, protocol.KeyID(origin), position.Number, kilobytes)
+			batch := s.GetIdentity(origin).NewBatch(position, []*protocol.Request{request})
+			batches = append(batches, batch)
+			for _, follower := range followers {
+				s.Inject(origin, follower, batch)
+			}
+		}
+	})
+	repeatEvery(s, s.Committee.TickInterval(), func() {
+		if len(batches) == 0 {
+			return
+		}
+		latest := batches[max(0, len(batches)-max(batchCount, minAcknowledgedCount)):]
+		inventory := newInventory(latest[0])
+		for _, batch := range latest[1:] {
+			inventory.Runs[0].DigestPrefixes = append(inventory.Runs[0].DigestPrefixes, batch.GetDigestPrefix())
+		}
+		injectToAll(s, origin, inventory)
+	})
+}
+
+func TestLeaderFetchesAWithheldLaneWithinItsDeadline(t *testing.T) {
+	jitter, constantDelay := Latency{time.Millisecond, 30 * time.Millisecond}, Latency{10 * time.Millisecond, 10 * time.Millisecond}
+	for name, testCase := range map[string]struct {
+		size, batchCount, kilobytes int
+		delay                       Latency
+		interval, duration          time.Duration
+	}{
+		"single batches with jitter": {size: 13, batchCount: 1, kilobytes: 1, delay: jitter, interval: 400 * time.Millisecond, duration: 15 * time.Second},
+		"a stream with jitter":       {size: 4, batchCount: 1, kilobytes: 10, delay: jitter, interval: 25 * time.Millisecond, duration: 8 * time.Second},
+		"one lane weight at once":    {size: 4, batchCount: 28, kilobytes: 100, delay: constantDelay, interval: 3 * time.Second, duration: 8 * time.Second},
+		"two lane weights at once":   {size: 7, batchCount: 55, kilobytes: 100, delay: constantDelay, interval: 3 * time.Second, duration: 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			maxFaulty := (testCase.size - 1) / 3
+			byzantineReplicas := listRange(protocol.MemberID(testCase.size-maxFaulty), maxFaulty)
+			config := Config{Size: testCase.size, ClientCount: testCase.size, Byzantine: listScriptedByzantine(byzantineReplicas...)}
+			config.Network = Conditions{Delay: testCase.delay}
+			runSchedule(t, config, func(s *Simulation) {
+				s.RunFor(time.Second)
+				s.Drop(MatchKinds(protocol.KindLaneResponse).SentBy(byzantineReplicas...))
+				sendBatchesToFollowers(s, byzantineReplicas[0], testCase.batchCount, testCase.kilobytes, testCase.interval)
+				s.RequireStableLeaders(testCase.duration)
+				requireEqual(s, "whether a lane was fetched", countMarks(s, "lane_requested") > 0, true)
+			})
+		})
+	}
 }

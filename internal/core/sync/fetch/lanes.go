@@ -40,9 +40,9 @@ func (s *Scheduler) resetLanes() {
 //
 // The size of a lane's response is unknown and its sources may be Byzantine, so these requests take no part in the window
 // or its estimates. A full link delays them through the queue allowance.
-func (s *Scheduler) FetchLanes(listSources func(origin protocol.MemberID) []LaneSource) {
+func (s *Scheduler) FetchLanes(isUrgent bool, listSources func(origin protocol.MemberID) []LaneSource) {
 	s.abandonSilentLaneRequests()
-	interval := s.timing.GetPushTimeout() - s.timing.TickInterval()
+	interval := s.timing.GetLaneTimeout(isUrgent) - s.timing.TickInterval()
 	for _, origin := range s.peers.Committee().ListVoters() {
 		if s.runtime.Now()-s.lanes[origin].lastRoundAt < interval {
 			continue

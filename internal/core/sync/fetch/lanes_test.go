@@ -16,7 +16,7 @@ func requireLaneRound(link *testLink, delay time.Duration, expected ...protocol.
 	link.t.Helper()
 	var actual []protocol.MemberID
 	link.runFor(link.table.Timing().GetPushTimeout())
-	link.scheduler.FetchLanes(func(origin protocol.MemberID) (sources []LaneSource) {
+	link.scheduler.FetchLanes(false, func(origin protocol.MemberID) (sources []LaneSource) {
 		if origin != laneOrigin {
 			return nil
 		}
