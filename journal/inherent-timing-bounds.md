@@ -65,3 +65,5 @@ The first three doublings need no missing quorum, because a correct leader's own
 **Bound.** One extended view adds 0.6 (2^k − 1) T: at most 2.1 s, or 38.1 s in the second execution.
 
 **Tests.** The script `slow_quorum.txt` of `pacemaker` holds the long limit. `TestLeaderGainsNoLongTimeoutByFeigningASlowQuorum` and `TestTimeoutRecoversAfterTheQuorumReturns` hold the short one.
+
+[A later change](bugs/r1201-extension-after-an-absence.md) shortened both waits after a voter's first absence.

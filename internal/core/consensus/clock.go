@@ -119,10 +119,12 @@ func (c *blockClock) isOldByWallClocks(block *protocol.Block) bool {
 // HasStaleProposal reports whether a halt has outlasted the time of a block that this replica has proposed,
 // so that voters may refuse it.
 func (e *Engine) HasStaleProposal() bool {
-	if e.view.lastProposed == nil {
-		return false
-	}
-	for sequence := max(e.getWindowStart(), e.getHighestCertifiedID().Sequence) + 1; sequence <= e.view.lastProposed.Sequence; sequence++ {
+	return e.view.lastProposed != nil && e.hasStaleProposalUpTo(e.view.lastProposed.Sequence)
+}
+
+// hasStaleProposalUpTo reports whether voters may refuse an uncertified proposal up to lastSequence for its time.
+func (e *Engine) hasStaleProposalUpTo(lastSequence protocol.Sequence) bool {
+	for sequence := max(e.getWindowStart(), e.getHighestCertifiedID().Sequence) + 1; sequence <= lastSequence; sequence++ {
 		proposed := e.view.proposals[sequence]
 		if proposed == nil {
 			continue

@@ -13,8 +13,10 @@ import (
 
 // SlowQuorumPolicy is the pacemaker's decision for the entered view. Each view begins with the zero value.
 type SlowQuorumPolicy struct {
-	// IsAllowed is set if this replica waits for a voter whose votes take seconds. It then relays proposals and claims.
+	// IsAllowed is set if this replica waits for a voter whose votes take seconds.
 	IsAllowed bool
+	// ObservesQuorum is set if the pacemaker uses GetQuorumWait. This replica then relays proposals and claims.
+	ObservesQuorum bool
 	// BroadcastsStatements is set if any voter may be waiting. This replica then sends its votes and claim to all.
 	BroadcastsStatements bool
 }
@@ -34,7 +36,7 @@ func (e *Engine) SetSlowQuorumPolicy(policy SlowQuorumPolicy) {
 	// A leader would otherwise propose one empty block after the other, each certified too late to be the basis of a reading.
 	e.clock.allowsSlowPrepares = policy.IsAllowed
 	switch {
-	case !policy.IsAllowed:
+	case !policy.ObservesQuorum:
 	case e.IsViewInstalled():
 		e.relayProposals()
 	default:
@@ -43,7 +45,7 @@ func (e *Engine) SetSlowQuorumPolicy(policy SlowQuorumPolicy) {
 }
 
 // GetQuorumWait returns for how long this replica's claim, or its votes for the lowest uncommitted block, have lacked
-// a quorum. It returns 0 if the next step is the leader's.
+// a quorum. It returns 0 if the next step is the leader's, which includes the handover for a stale proposal.
 func (e *Engine) GetQuorumWait() time.Duration {
 	if !e.IsViewInstalled() {
 		if e.view.slowQuorum.draft != nil {
@@ -52,7 +54,7 @@ func (e *Engine) GetQuorumWait() time.Duration {
 		return e.runtime.Now() - e.view.enteredAt
 	}
 	entry := e.view.proposals[e.getWindowStart()+1]
-	if entry == nil || entry.preparedAt == 0 {
+	if entry == nil || entry.preparedAt == 0 || e.hasStaleProposalUpTo(e.votes.LastPrepared().Sequence) {
 		return 0
 	}
 	return e.runtime.Now() - entry.preparedAt
@@ -89,7 +91,7 @@ func (e *Engine) broadcastViewChange() {
 func (e *Engine) needsDraft(view protocol.View) bool {
 	state := &e.view.slowQuorum
 	isFollower := view == e.votes.EnteredView() && !e.IsLeader() && e.mayVote()
-	return isFollower && state.policy.IsAllowed && state.draft == nil
+	return isFollower && state.policy.ObservesQuorum && state.draft == nil
 }
 
 // sendDraft gives the leader the quorum of claims that ended this replica's wait, because a faulty voter may have sent

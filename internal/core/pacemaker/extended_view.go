@@ -36,14 +36,22 @@ func (p *Pacemaker) applySlowQuorumPolicy() {
 	baseTimeout := p.committee.BaseTimeout
 	// A voter that was away has counted no failed views. If the view outlasts its deadline, the others have extended it.
 	mayOthersWait := p.isViewExtendable() && p.observed.LeaderWait > baseTimeout*deadlinePercent/100
+	isLate := p.observed.Age > baseTimeout*latePercent/100
+	observesQuorum := p.allowsSlowQuorum() || p.isExtensionRestricted() && isLate
 	p.engine.SetSlowQuorumPolicy(consensus.SlowQuorumPolicy{
 		IsAllowed:            p.allowsSlowQuorum(),
-		BroadcastsStatements: p.allowsSlowQuorum() || mayOthersWait,
+		ObservesQuorum:       observesQuorum,
+		BroadcastsStatements: observesQuorum || mayOthersWait,
 	})
 
 	slowdownShift := 0
-	if p.allowsSlowQuorum() && p.scaleDuration(p.engine.GetQuorumWait()) > baseTimeout*latePercent/100 {
+	if p.allowsSlowQuorum() && p.isQuorumWaitAbove(latePercent) {
 		slowdownShift = p.getViewDoublings() - maxLeaderDoublings
 	}
 	p.clock.SetSlowdown(slowdownShift)
+}
+
+// isQuorumWaitAbove reports whether a vote or claim of this replica has lacked a quorum for over percent of the base timeout.
+func (p *Pacemaker) isQuorumWaitAbove(percent time.Duration) bool {
+	return p.scaleDuration(p.engine.GetQuorumWait()) > p.committee.BaseTimeout*percent/100
 }

@@ -40,6 +40,9 @@ type observation struct {
 	Timeout, Extension time.Duration
 	// Age is that of the oldest pending commit, and LeaderWait the part of Age for which this leader is responsible.
 	Age, LeaderWait time.Duration
+	// FastQuorumWait is the part of LeaderWait since the quorum was last slow. It is 0 unless a recovery has restricted
+	// the extension.
+	FastQuorumWait time.Duration
 	// Score is the time for which this leader has been late, less its decay.
 	Score time.Duration
 	// DistanceAllowance is the part of a wait that does not count towards Score.
@@ -68,6 +71,11 @@ func (o observation) isPastDeadline() bool {
 	return o.Age-o.QueueAllowance > deadline
 }
 
+// isPastBaseDeadline reports whether the leader has used up the ordinary deadline beside a fast quorum.
+func (o observation) isPastBaseDeadline() bool {
+	return o.FastQuorumWait-o.QueueAllowance > (o.Timeout-o.Extension)*deadlinePercent/100
+}
+
 func (o observation) isGracePeriodOver() bool { return o.exceedsLimit(o.LeaderWait, gracePercent) }
 
 func (o observation) getSilenceLimitPercent() time.Duration {
@@ -85,7 +93,7 @@ func checkLeaderTimeout(o observation) reason {
 	switch {
 	case o.exceedsLimit(o.Silence, o.getSilenceLimitPercent()):
 		return reasonUnresponsive
-	case o.isPastDeadline() && o.isGracePeriodOver():
+	case o.isPastDeadline() && o.isGracePeriodOver(), o.isPastBaseDeadline():
 		return reasonDeadline
 	case o.exceedsLimit(o.Score, scorePercent):
 		return reasonScore

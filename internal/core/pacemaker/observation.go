@@ -59,6 +59,7 @@ func (p *Pacemaker) updateObservation(pendingSince peers.QuorumTime, hasBatches 
 		IsUrgent:          hasBatches,
 		HasProposal:       p.engine.HasProposal(),
 	}
+	o.FastQuorumWait = p.getFastQuorumWait(o.LeaderWait)
 	if !o.HasProposal {
 		o.Silence = max(o.Silence, time.Duration(p.clock.Now()-max(graceStartedAt, p.epochStartedAt)))
 		// Voters learn of a new epoch at different times, and dial a rotated key again.

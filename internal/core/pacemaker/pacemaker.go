@@ -47,6 +47,7 @@ type Pacemaker struct {
 	// backoff applies to the views that are multiples of extensionPeriod.
 	backoff         backoff
 	extensionPeriod protocol.View
+	recoveries      recoveries
 }
 
 // New returns the pacemaker of engine, which was built from config and has entered a view.
@@ -71,6 +72,7 @@ func New(config consensus.Config, placement *peers.Placement, engine *consensus.
 		epochStartedAt:  clock.Now(),
 		observedAt:      clock.Now(),
 		extensionPeriod: computeExtensionPeriod(committee),
+		recoveries:      newRecoveries(),
 	}
 }
 
@@ -78,6 +80,7 @@ func New(config consensus.Config, placement *peers.Placement, engine *consensus.
 // replica suspects again every view that it had left.
 func (p *Pacemaker) InheritTimers(previous *Pacemaker) {
 	p.backoff = previous.backoff
+	p.recoveries = previous.recoveries
 	// The engines share one vote record, so previous.engine already reports the view of the new epoch.
 	hasLeftView := previous.view > p.view
 	hasSameLeader := previous.view == p.view && previous.committee.Leader(p.view) == p.committee.Leader(p.view)
@@ -133,6 +136,7 @@ func (p *Pacemaker) enterView(view protocol.View) {
 		if hasDoubled {
 			p.runtime.Mark("timeout_doubled")
 		}
+		p.recordAbsences()
 	}
 	p.view = view
 	p.enteredAt = p.clock.Now()
@@ -148,6 +152,7 @@ func (p *Pacemaker) Tick(pendingSince peers.QuorumTime, hasBatches bool) {
 	p.Advance()
 	p.isRecountDue = true
 	p.skipUnreachableLeaders()
+	p.updateRecoveries()
 	p.updateObservation(pendingSince, hasBatches)
 	p.applySlowQuorumPolicy()
 	if p.engine.HasStaleProposal() {

@@ -191,3 +191,6 @@ func (t *Table) isVoting(peer *Peer) bool {
 func (t *Table) canVote(peer *Peer) bool {
 	return peer.Status != nil && (peer.Status.Voting || peer.Status.WriteDelay >= StallThreshold) && t.isReachable(peer)
 }
+
+// CanVote reports whether peer is reachable and claims to vote, or to be waiting for its disk.
+func (t *Table) CanVote(peer protocol.MemberID) bool { return t.canVote(&t.peers[peer]) }

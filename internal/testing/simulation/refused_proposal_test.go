@@ -65,7 +65,29 @@ func TestLeaderGainsNoLongTimeoutByAStaleProposal(t *testing.T) {
 		lostProposals.Remove()
 		s.Start(absent)
 		request := s.SaveRequest(origin, time.Minute)
-		checkWait(t, request, paymentBound+127*baseTimeout*6/10)
+		checkPaymentBound(t, request)
+	})
+}
+
+// The leader keeps an old time for the payment's block, so the whole wait for a slow PREPARE follows the submission.
+func TestPaymentBoundHoldsForAProposalThatIsStaleFromTheStart(t *testing.T) {
+	const leader, absent, origin, slowPrepareWait = 1, 3, 0, 16 * baseTimeout
+	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(leader), RetryTimeout: time.Hour}, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindVote).SentBy(leader))
+		s.Drop(MatchKinds(protocol.KindVote).SentTo(leader))
+		s.Kill(absent)
+		first := s.Submit(0, origin)
+		waitForExtendedView(s, origin, leader, 128*baseTimeout)
+
+		s.Drop(MatchKinds(protocol.KindSuspect).SentBy(leader))
+		s.Start(absent)
+		s.WaitUntil("the first request is saved", paymentBound, first.IsSaved)
+		s.Drop(MatchKinds(protocol.KindClockReading).SentTo(leader))
+		s.RunFor(5500 * time.Millisecond)
+		s.Kill(absent)
+		s.Start(absent)
+		request := s.SaveRequest(origin, time.Minute)
+		checkWait(t, request, paymentBound+slowPrepareWait)
 		knownbug.ExpectFailure(t, "R1201", func(t testing.TB) { checkPaymentBound(t, request) })
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // The 10 Byzantine voters stay connected and claim to vote, but let no view commit while one correct replica is down.
@@ -26,26 +25,34 @@ func TestTimeoutRecoversAfterTheQuorumReturns(t *testing.T) {
 	})
 }
 
-// The first of ten censors leads view 44, which has three doublings when the absent voter returns.
-func TestExtendedViewAmongTenCensorsAddsOnlyItsGracePeriod(t *testing.T) {
-	const absent, extension = 0, 2100 * time.Millisecond
-	censors := listRange(13, 10)
-	config := newSkewedConfig(31, true)
-	config.Byzantine = listScriptedByzantine(censors...)
-	config.RetryTimeout = time.Hour
-	runSchedule(t, config, func(s *Simulation) {
-		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse).SentTo(censors...))
-		s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(censors...))
-		s.Isolate(absent)
-		s.Submit(0, 2)
-		waitForExtendedView(s, 2, censors[0], 8*baseTimeout)
-		s.Heal()
-		request := s.Submit(0, 2)
-		s.WaitUntil("the request is saved", ConvergenceTimeout, request.IsSaved)
-		checkWait(t, request, paymentBound+extension)
-		knownbug.ExpectFailure(t, "R1201", func(t testing.TB) { checkPaymentBound(t, request) })
-		requireEqual(s, "the leader", s.GetLeader(), censors[len(censors)-1]+1)
-	})
+// Replica 13 leads view 44, which has three doublings. The absent voter returns when the first of ten censors leads.
+func TestPaymentBoundHoldsBehindTenCensorsAfterAnAbsence(t *testing.T) {
+	const absent, observer, extendedLeader = 0, 2, 13
+	for name, firstCensor := range map[string]protocol.MemberID{"first view extended": extendedLeader, "sixth view extended": extendedLeader - 5} {
+		t.Run(name, func(t *testing.T) {
+			censors := listRange(firstCensor, 10)
+			config := newSkewedConfig(31, true)
+			config.Byzantine = listScriptedByzantine(censors...)
+			config.RetryTimeout = time.Hour
+			runSchedule(t, config, func(s *Simulation) {
+				s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse).SentTo(censors...))
+				s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(censors...))
+				s.Isolate(absent)
+				s.Submit(0, observer)
+				if firstCensor == extendedLeader {
+					waitForExtendedView(s, observer, firstCensor, 8*baseTimeout)
+				} else {
+					waitForExtendedView(s, observer, observer, 4*baseTimeout)
+					waitForExtendedView(s, observer, firstCensor, baseTimeout)
+				}
+				s.Heal()
+				request := s.Submit(0, observer)
+				s.WaitUntil("the request is saved", ConvergenceTimeout, request.IsSaved)
+				checkPaymentBound(t, request)
+				requireEqual(s, "the leader", s.GetLeader(), censors[len(censors)-1]+1)
+			})
+		})
+	}
 }
 
 // waitForExtendedView waits until observer has entered a view of leader with at least minTimeout.
