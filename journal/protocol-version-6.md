@@ -28,3 +28,14 @@ Two differences remain at such a gateway. It takes a replaced settlement account
 The digests of `TestVersion5KeepsItsResultsAndSnapshots` and `TestVersion5ExecutesAsItsRelease` were computed in a checkout of 2b459886. The first history has reservations, mappings, envelopes,
 cancellations, participants, a new key and a reassignment. The stored clusters of v0.5.0 first took 16 MB, because their long references are now encrypted and no longer compress. With one such reference
 in each file and smaller segments they take 1.5 MB, and still have pruned history.
+
+## Cost
+
+`BenchmarkCostPerWeight` ran three times each, alternately, on four busy cores. These are the lowest and highest milliseconds for a full quota, and all ranges but the last overlap.
+
+| Load | v0.5.0, version 5 | Version 6 |
+|---|---|---|
+| Transfers | 3.5–5.5 | 3.0–4.2 |
+| Reservations | 10.1–12.2 | 11.7–13.8 |
+| Acceptances | 22.3–23.8 | 19.3–28.1 |
+| Mappings | 19.7–23.0 | 23.4–30.7 |
