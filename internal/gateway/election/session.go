@@ -318,6 +318,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	own.Start(state, floor)
 	c.goroutines.Go(func() { c.keepClaimReadable(own, *state, sealed) })
 	c.goroutines.Go(func() { c.keepRevocationsRecorded(own) })
+	c.goroutines.Go(func() { c.endTermIfDisconnected(own) })
 	c.replacePayer(nil, own)
 	defer c.replacePayer(own, nil)
 	return own.Run(session, c.changes)
