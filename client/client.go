@@ -65,6 +65,8 @@ type Client struct {
 	startTime         time.Time
 	replicas          atomic.Pointer[[]*replica]
 	reader            *history.Reader
+	// lacksParticipantKey is set while a quorum refuses the key of a participant, and its directory holds none that is in force.
+	lacksParticipantKey atomic.Bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -87,7 +89,11 @@ func Open(replicaDirectory string, options ...Option) (*Client, error) {
 		return nil, err
 	}
 	if directory.IsParticipant() {
-		return OpenParticipant(directory, config.ClientKeyFileName, options...)
+		c, err := OpenParticipant(directory, config.ClientKeyFileName, options...)
+		if err == nil {
+			c.goroutines.Go(func() { c.followParticipantKey(directory) })
+		}
+		return c, err
 	}
 	directory, key, err := directory.ReadCurrentKey((*config.Directory).ReadClientKey)
 	if err != nil {

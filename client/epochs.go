@@ -70,6 +70,9 @@ func (c *Client) CheckKey() error {
 }
 
 func (c *Client) checkKeyLocked() error {
+	if c.lacksParticipantKey.Load() {
+		return fmt.Errorf("%w: %w", ErrKeyRetired, ErrKeyRefused)
+	}
 	if id, committee := c.credentials.Load().id, c.GetEpochs().Latest(); committee.IsKeyRetired(id) {
 		return fmt.Errorf("%w: key %d of member %d does not count in epoch %d", ErrKeyRetired, id, c.member, committee.Epoch)
 	}

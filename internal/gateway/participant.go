@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"mirova.example/viewsync/client"
@@ -16,7 +14,6 @@ import (
 
 const (
 	keyCheckInterval = 250 * time.Millisecond
-	keyLookupTimeout = 3 * time.Second
 	// keyProblemDelay covers a rotation, and replicas that start.
 	keyProblemDelay = 3 * time.Second
 )
@@ -34,23 +31,11 @@ func (g *Gateway) watchParticipantKey(ctx context.Context) error {
 			refused.Report(nil)
 			continue
 		}
-		keys, err := g.directory.ListKeyCandidates(config.GatewayKeyFileName)
-		if refused.Report(errors.Join(errKeyRefused, err)); err != nil {
-			continue
-		}
-		if slices.ContainsFunc(keys, func(key ed25519.PrivateKey) bool { return g.isReplacementKey(ctx, key) }) {
+		key, err := g.client.FindReplacementKey(ctx, g.directory, config.GatewayKeyFileName)
+		if key != nil {
 			return ErrKeyReplaced
 		}
+		refused.Report(errors.Join(errKeyRefused, err))
 	}
 	return nil
-}
-
-func (g *Gateway) isReplacementKey(ctx context.Context, key ed25519.PrivateKey) bool {
-	if key.Equal(g.client.GetPrivateKey()) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, keyLookupTimeout)
-	defer cancel()
-	member, err := client.FindParticipant(ctx, g.directory.Cluster.WithEpochs(g.client.GetEpochs()), key)
-	return err == nil && member == int(g.member)
 }
