@@ -23,6 +23,22 @@ and is satisfied by any read that began less than 2 s before it arrived, so a sl
 
 The commands that retire a key or hand one over wait 2 s before they return, so that "after the command" needs no further condition.
 
+## Cost
+
+The builds before and after ran alternately, three times each. Four replicas with their gateways shared four cores with the generator and with other work, on loopback and with their data in memory.
+The loads ran for 6 s through `bench --gateways`, and each of the last two rows is the median of six payments.
+
+| Load | Median before, ms | After, ms |
+|---|---|---|
+| 1,000 single payments a second | 12.8, 8.1, 12.9 | 10.4, 6.7, 9.6 |
+| 20,000 a second in batches of 100 | 6.0, 5.5, 7.0 | 6.1, 5.0, 7.5 |
+| One payment every second | 5.4, 4.4, 5.0 | 7.0, 5.0, 5.9 |
+| One payment every 2.2 s | 6.5, 5.0, 5.4 | 9.0, 11.1, 12.2 |
+
+Under load the difference is below the noise. A payment after a pause takes about twice as long. A wide-area network and 31 replicas were not run.
+
+A gateway needs no more replicas than before. While it has no quorum, a payment with private details waits unsigned in place of signed, so its caller gets the same timeout, and it settles one commit and one query later after the outage.
+
 ## Keys of participants
 
 Reading a group of 64 participants again costs about 9 KB from each of f+1 replicas. A bank that pays all 14,000 would, by that count, read 21 MB each second from 31 voters. The answer now also has the number of sets of keys that

@@ -213,6 +213,7 @@ func (g *Gateway) listBackgroundTasks(ctx context.Context) []func() {
 		func() { g.maintainStatementIndex(ctx) },
 		func() { g.watchOrdering(ctx) },
 		func() { g.sealer.RenewOwners(ctx) },
+		func() { g.keepNextKeyLoaded(ctx, newWarning("gateway_next_key_unloadable", keyProblemDelay)) },
 		func() { g.keepKeysHandedOver(ctx, newWarning("gateway_handover_failing", time.Minute)) },
 	}
 }
