@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +59,19 @@ func TestSuccessorRepeatsEachOutcomeOfItsPredecessor(t *testing.T) {
 	cluster.advanceDays(windowDays + 1)
 	successor.waitUntilReady()
 	successor.requireOutcomes("expired_date", settled)
+}
+
+func TestEveryEntryRepeatsThePaymentOfAPredecessor(t *testing.T) {
+	for name, newEntry := range paymentEntries {
+		t.Run(name, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			require.Equal(t, newEntry(cluster, cluster.startPayer())(newPayment("p", "1")), "settled")
+			send := newEntry(cluster, cluster.startSuccessor())
+			require.Equal(t, send(newSuccessorPayment("own")), "settled")
+			require.Equal(t, strings.HasPrefix(send(newPayment("p", "1")), "settled"), true)
+			require.Equal(t, send(newSuccessorPayment("p")), "settled")
+		})
+	}
 }
 
 func TestStatusRequestFindsThePaymentsOfAPredecessor(t *testing.T) {

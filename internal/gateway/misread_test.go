@@ -25,6 +25,7 @@ func TestMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
 		payer.requireSettled(newPayment(misreadID, "1"))
 	}
 	withoutLookups := payer.newScopedCaller("pay")
+	require.Equal(t, newKeptAliveEntry(cluster, withoutLookups)(newPaymentOfFile("MÄRZ-1", "1")), "unknown duplicate_id")
 	for _, paymentID := range []string{"MÄRZ-1", "MÄRZ-2", "MÄRZ-3", "MÄRZ-4"} {
 		withoutLookups.requireOutcomes("duplicate_id", newPaymentOfFile(paymentID, "1"))
 		require.Equal(t, withoutLookups.submitPayment(newPaymentOfFile(paymentID, "1"), http.StatusConflict).Reason, "duplicate_id")

@@ -7,5 +7,6 @@
 - **Fix.** They continue among the predecessors' payments. [The design](../successor-ids.md) has the options and what remains.
 - **Cost.** A successor's payments wait until its gateway has indexed the predecessor, and then take a second index lookup for one duplicate window. An index of a former member
   from v0.5.0 is rebuilt once. A gateway of v0.5.0 refuses a successor's cursors that precede the removal.
+  Without a predecessor, no cost was measurable: four replicas with their gateways took 16.1 to 17.8 s of CPU time for 200,000 payments before, and 16.4 to 17.5 s after (three alternating runs each, on a busy machine).
 - **Wrong guess.** The poll for predecessors seemed to start the index early. It ran only in a cluster that had retired a replica, so never after the removal of a participant.
 - **Tests.** `TestParticipantMovesToAReplicaWithoutPayingTwice`, and those of `internal/gateway/inherited_ids_test.go`.

@@ -1,0 +1,21 @@
+# W2007, a part of W3017: the payer sees a false return as a true one (open)
+
+- **Found by** an independent review of suspected bugs, on real processes.
+- **Symptom.** A member that signs with the Go packages in place of a gateway settles a second full return of one payment, a return of a larger amount, and one of a payment to a third member.
+  The payer's stream shows each with its `original`, like a correct return.
+- **Cause.** The ledger holds no payments, so only the returning member's own gateway checks the link. The money is real and is that member's own: no other account is debited.
+
+## Options that were read, and not built
+
+The ledger cannot check a link without holding every payment of the window. The payer's gateway could add a mark to the event, which needs three facts.
+
+| Fact | Source | Obstacle |
+|---|---|---|
+| The original has that ID and amount | The statement index or history, by position | One read for each return, in every stream. The documents of a stream already pay that, and wait 3 s for a pruned block |
+| The returning member received it | The same | It may be the successor of the payee. The ledger tells a member only its own predecessors, so a correct return would be marked as false |
+| Earlier returns leave enough | None | The index of incoming payments holds no returns. Adding them changes its format and checkpoints, so every member would rebuild it at the upgrade. Without it, each page with a return scans up to a window of incoming payments |
+
+A mark from the first fact alone would make an unmarked return look verified, although the repeated one passes it. A complete fix is possible, with that index and a query for a former member's successor.
+Until then the payer adds up the returns of each of its payments, as the manual says.
+
+**Test.** An expected failure in `TestStreamOfThePayerMarksARepeatedReturn`.
