@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -123,6 +125,19 @@ func TestOnlyALaterDateBypassesAnIncompleteIndexOfAPredecessor(t *testing.T) {
 	successor.requireError(http.MethodGet, "/v1/payments/resent?fence=false&timeout_ms=1000", nil, http.StatusServiceUnavailable, api.CodeUnavailable, cause)
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, resent)().Repeated, true)
+}
+
+func TestGatewayLearnsOfAFormerParticipantUnderVersion5(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version5)
+	successor := cluster.startPayer()
+	block := application.Context{Version: int(protocol.Version5), Sequence: uint64(cluster.chain.GetLastSequence()), Time: cluster.chain.GetTime()}
+	participant := application.Participant{Member: protocol.MaxReplicas, ClientKey: 2 * protocol.MaxReplicas}
+	cluster.ledger.UpdateParticipants(block, []application.Participant{participant})
+	participant.IsRemoved = true
+	cluster.ledger.UpdateParticipants(block, []application.Participant{participant})
+	cluster.ledger.ApplyMotion(block, application.Motion{"reassign-accounts", "1024", "0"})
+	require.WaitUntil(t, time.Minute, "the poll finds the predecessor", func() bool { return len(successor.gateway.returns.Predecessors.ListIndexes()) == 1 })
+	successor.requireSettled(newPayment("p", "1"))
 }
 
 func TestCursorOfAPredecessorSkipsNoPayment(t *testing.T) {
