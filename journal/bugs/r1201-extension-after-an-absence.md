@@ -36,3 +36,4 @@ but feigned returns would then cost f (f+1) views beside such a voter. A second 
 
 **Tests.** `TestPaymentBoundHoldsBehindTenCensorsAfterAnAbsence`, `TestLeaderGainsNoLongTimeoutByAStaleProposal` and the script `recovery.txt` of `pacemaker`.
 `TestPaymentBoundHoldsForAProposalThatIsStaleFromTheStart` is an expected failure.
+With every extended view restricted, as if returns were feigned without limit, the simulator's tests of hidden, slow and distant voters still passed.

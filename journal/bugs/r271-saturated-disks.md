@@ -22,3 +22,10 @@ Counting only the sync time of a small write was not tried: a correct leader giv
 **Test.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks`, an expected failure.
 
 **Still open.** The test also requires [a longer bound](../inherent-timing-bounds.md#slow-disks-r271), but the excess is [not shown to be inherent](../timing-review.md#proposed-bounds).
+
+## What a rule for suspicion could gain
+
+The test now waits 12.8 s at 8 MB/s and 25.9 s at 3 MB/s, both before and after the fixes of R1201 and R1204. In an experiment, the followers suspected the censor 0.85 s after the submission, without any
+evidence. The waits were then 2.28 and 4.79 s, against the bound of 4.83 s. So a rule on omitted lanes could meet the bound at 8 MB/s, and has almost no time to gather evidence at 3 MB/s.
+
+That rule was not built. It would time a leader without the allowance for slow writes, which also protects a correct leader on saturated machines, so it needs runs at the peak on real processes.
