@@ -17,4 +17,4 @@ A waiting request still holds its caller's own connection. If either gateway run
 
 **Tests.** `TestDeferredRequestsHoldNoConnectionAndAreNoStall`, `TestDeferredResponseSurvivesALostPoll`, `TestPayerEndsADeferredRequestWhoseCallerHasGone` and `TestBatchesThatWaitForAPayeeHoldNoBudgetOfAStandby`.
 
-**Cost.** One goroutine for each forwarded request, and one connection for the poll. A response that is ready between two polls waits for up to one round trip between the gateways.
+**Cost.** One goroutine for each forwarded request: on three shared cores, forwarding to an empty endpoint took 48 to 59 µs in place of 38 to 48 µs, in three alternating runs. The poll takes one connection. A response that is ready between two polls waits for up to one round trip between the gateways.
