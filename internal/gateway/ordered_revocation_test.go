@@ -9,6 +9,8 @@ import (
 	"mirova.example/viewsync/internal/gateway/access"
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -49,4 +51,14 @@ func TestIdleGatewayLearnsARevocationFromItsOutbox(t *testing.T) {
 	leaked := *startGateway(t, stale)
 	leaked.token = secret
 	leaked.waitUntilRefused()
+}
+
+func TestGatewayThatMissedARevocationRefusesReadsBeforeItsOutboxHasCaughtUp(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	secret, stale := cluster.revokeAndStop()
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	leaked := *startGateway(t, stale)
+	leaked.token = secret
+	status := leaked.getStatusCode(http.MethodGet, "/openapi.yaml")
+	knownbug.ExpectFailure(t, "X3106", func(t testing.TB) { require.Equal(t, status == http.StatusOK, false) })
 }

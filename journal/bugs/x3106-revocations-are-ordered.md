@@ -15,7 +15,8 @@ A gateway looks up its own tokens after it has reconciled its outbox and before 
 A term that is superseded before it has recorded its revocations asks for the paying session again, unless it reaches its successor.
 
 Limits: a revocation is recorded only once an upgraded gateway that knows it has paid. Its record expires if no such gateway pays for a whole duplicate window.
-Reads and decisions need no term, so a gateway serves them until its outbox has caught up. An old token file that is copied to a running gateway which never knew its revocation works for up to 150 ms.
+Reads and decisions need no term, so a gateway serves them until its outbox has caught up. Making them wait was rejected:
+the rebuild of an outbox can take hours, and every incoming instant payment would expire meanwhile. An old token file that is copied to a running gateway which never knew its revocation works for up to 150 ms.
 
 Cost: one record of about 60 bytes for each revocation, term and business day, and one read of the outbox before a term. Other members can count a member's revocations. Payments do no extra work.
 

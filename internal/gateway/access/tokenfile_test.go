@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -86,6 +87,14 @@ func TestTruncatedFileOfAReleaseGrantsNothingOnceAnyGatewayHasReadItWhole(t *tes
 	secret, err := standby.RotateToken("payroll", time.Hour)
 	require.NoError(t, err)
 	require.Equal(t, standby.listTokenNames(secret, restrictedSecret), "payroll payroll")
+}
+
+// The truncated file equals that of TestUnrestrictedFileOfAReleaseLoadsAndAddsNoMarker.
+func TestTruncatedFileOfAReleaseThatNoGatewayHasReadWholeGrantsNothing(t *testing.T) {
+	f := newIdleFixture(t)
+	truncated, _, _ := bytes.Cut(encodeInReleasedLayout(t, newRestrictedDefinition()), []byte("certificate_key_sha256"))
+	f.writeTokenFile(t, truncated)
+	knownbug.ExpectFailure(t, "X3105", func(t testing.TB) { require.Equal(t, f.listTokenNames(restrictedSecret), "-") })
 }
 
 func TestUnrestrictedFileOfAReleaseLoadsAndAddsNoMarker(t *testing.T) {

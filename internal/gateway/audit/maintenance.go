@@ -101,7 +101,11 @@ func (l *Log) maintainFiles(ctx context.Context, isLast bool) {
 func checkFreeSpace(directory string) error {
 	var volume unix.Statfs_t
 	files, listError := listFiles(directory)
-	if err := errors.Join(listError, unix.Statfs(directory, &volume)); err != nil {
+	err := errors.Join(listError, unix.Statfs(directory, &volume))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return nil // The next write creates the directory, or reports why it cannot.
+	}
+	if err != nil {
 		return fmt.Errorf("measure the audit log: %w", err)
 	}
 	var logSize uint64
