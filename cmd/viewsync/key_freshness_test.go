@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"mirova.example/viewsync/client"
@@ -11,19 +12,20 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// listRecipientKeys returns the recipient's key of each attempt of the payment with id in the history, also of refused ones.
-func (c governedCluster) listRecipientKeys(id string) (keys []payment.KeyNumber) {
+// listRecipientKeys maps each payment ID to the recipient's key of each of its attempts in the history, also of refused ones.
+func (c governedCluster) listRecipientKeys() map[string][]payment.KeyNumber {
 	ctx := newTestContext(c.t)
 	reader, err := client.Open(c.getPath(2))
 	require.NoError(c.t, err)
 	defer reader.Close()
 	head, err := reader.Submit(ctx, payment.AppendReadVersion(nil))
 	require.NoError(c.t, err)
+	keys := map[string][]payment.KeyNumber{}
 	for entry, err := range reader.ReadHistory(ctx, 1, head.Sequence) {
 		require.NoError(c.t, err)
 		var instruction payment.Instruction
-		if instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer && string(instruction.ID) == id {
-			keys = append(keys, instruction.Envelope.RecipientKey)
+		if instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindTransfer {
+			keys[string(instruction.ID)] = append(keys[string(instruction.ID)], instruction.Envelope.RecipientKey)
 		}
 	}
 	return keys
@@ -46,10 +48,8 @@ func TestNoAttemptAfterARotationIsEncryptedForTheRetiredKey(t *testing.T) {
 		requireOutcome(t, payer, before, payment.ReasonNone, false)
 		requireSuccess(t, "keys", "rotate", "--dir", payee.path)
 		requireOutcome(t, payer, after, payment.ReasonNone, false)
-		retiredKey := c.listRecipientKeys(before.ID)[0]
-		for _, key := range c.listRecipientKeys(after.ID) {
-			require.Equal(t, key > retiredKey, true)
-		}
+		keys := c.listRecipientKeys()
+		require.Equal(t, slices.Min(keys[after.ID]) > keys[before.ID][0], true)
 	}
 }
 

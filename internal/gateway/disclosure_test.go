@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -42,6 +43,17 @@ func TestFirstReferenceAfterTheActivationIsPrivate(t *testing.T) {
 	require.Equal(t, cluster.hasReceived(before.Reference), true)
 	require.Equal(t, cluster.hasReceived(after.Reference), false)
 	require.Equal(t, callEndpoint[api.OrderedPayment](payer, http.MethodGet, "/v1/payments/after", nil, http.StatusOK).Reference, after.Reference)
+}
+
+func TestOrderedReadOfKeysSurvivesTheEndOfItsIdleSession(t *testing.T) {
+	gateway := newScriptedCluster(t).startPayer().gateway
+	_, _, err := gateway.orderVersionRead(t.Context())
+	require.NoError(t, err)
+	fence, err := gateway.client.OpenSession(t.Context(), client.SessionOptions{Fence: true})
+	require.NoError(t, err)
+	defer fence.Close()
+	_, _, err = gateway.orderVersionRead(t.Context())
+	require.NoError(t, err)
 }
 
 func TestFirstPaymentAfterAMappingHidesItsIBAN(t *testing.T) {

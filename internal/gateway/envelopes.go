@@ -3,19 +3,25 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
+	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/sealing"
 	"mirova.example/viewsync/internal/payments/envelope"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
 
-// handoverTimeout bounds a query for the member's earlier keys.
-const handoverTimeout = 5 * time.Second
+const (
+	// handoverTimeout bounds a query for the member's earlier keys.
+	handoverTimeout      = 5 * time.Second
+	sessionRetryInterval = 10 * time.Millisecond
+)
 
 // createSealer sets keyring and sealer.
 func (g *Gateway) createSealer(hasRealisticAccounts bool) {
@@ -65,6 +71,10 @@ type recordOpener struct {
 // orderVersionRead returns the version 0 before protocol version 4, which lacks the instruction.
 func (g *Gateway) orderVersionRead(ctx context.Context) (protocol.Version, protocol.Sequence, error) {
 	reply, err := g.client.Submit(ctx, payment.AppendReadVersion(nil))
+	// The client learns of an idle session's end only from its next request, and then opens another.
+	for errors.Is(err, client.ErrSessionClosed) && g.client.CheckKey() == nil && wait.Sleep(ctx, sessionRetryInterval) == nil {
+		reply, err = g.client.Submit(ctx, payment.AppendReadVersion(nil))
+	}
 	if err != nil {
 		return 0, 0, err
 	}

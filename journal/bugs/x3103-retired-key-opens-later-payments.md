@@ -10,4 +10,7 @@ A participant's retired key opened each payer's next payment, however late that 
 **Fix.** Keys and owners expire 2 s after the ordered request that confirmed them was sent. [The design](../key-freshness.md) has the options and the cost.
 
 **Tests.** `TestEnvelopeIsForTheOwnerAfterThePropagationTime`, `TestLateReplyConfirmsNothing`, `TestSteadyLoadWaitsForNoConfirmation`, `TestConfirmationFindsTheLatestKeysOfParticipants` and
-`TestNoAttemptAfterARotationIsEncryptedForTheRetiredKey`.
+`TestNoAttemptAfterARotationIsEncryptedForTheRetiredKey`. `TestOnlyTheCurrentPartiesReadPaymentsAfterRandomKeyChanges` mixes rotations and moves with pauses and kills.
+
+**A fault of the first version.** The ordered read uses a session that may have ended while it was idle, and its failure would have refused a payment with 503. The read is now repeated
+(`TestOrderedReadOfKeysSurvivesTheEndOfItsIdleSession`).

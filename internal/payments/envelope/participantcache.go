@@ -16,6 +16,8 @@ const (
 	// groupSize is the number of consecutive participants that a ParticipantCache reads at once.
 	groupSize        = 64
 	groupReadTimeout = 10 * time.Second
+	// confirmationTimeout bounds how long ConfirmKeys keeps other readers waiting.
+	confirmationTimeout = 3 * groupReadTimeout
 	// maxConcurrentGroupReads is half of the queries that a participant may have in progress at one replica.
 	maxConcurrentGroupReads = 8
 )
@@ -89,6 +91,8 @@ func (c *ParticipantCache) NewDirectory() *ClusterDirectory {
 // ConfirmKeys makes the latest gateway keys of participants reflect reader.GetRequiredSequence. It reads the changed groups
 // that have been used since the previous call, so that sealing need not wait for them. Calls must not overlap.
 func (c *ParticipantCache) ConfirmKeys(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
 	revision := keyRevision{sequence: c.reader.GetRequiredSequence()}
 	if c.hasSealed.Load() {
 		if revision, err = c.readRevision(ctx); err != nil {
