@@ -17,7 +17,7 @@ func newKeysCommand() *cobra.Command {
 		Use:   "rotate",
 		Short: "Replace the member's keys on a running cluster",
 		Long: `Replace the member's replica, client and gateway keys, and return once the new ones are in force.
-Nothing restarts: the replica, gateway and clients of this directory move to the new keys. If the
+The replica, gateway and clients of this directory move to the new keys by themselves. If the
 command is interrupted, run it again. It exits with 0 only if it has retired every key that was in
 force when it began, and the new gateway key opens the private details of earlier payments.
 Afterwards, back up everything in DIR except data/.

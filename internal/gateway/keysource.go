@@ -12,7 +12,7 @@ import (
 )
 
 // ErrKeyReplaced is the result of Run with Options.StopsForReplacedKey. A new gateway on the same directory can pay.
-var ErrKeyReplaced = errors.New("gateway.key holds the key that the member gained after a suspension, or the next key of a participant")
+var ErrKeyReplaced = errors.New("the gateway restarts to use the member's new key")
 
 // keySource gives a running gateway the keys of rotations, and withholds one that follows a suspension. The open outbox
 // and indexes would sign with it what only the suspended key has vouched for.
