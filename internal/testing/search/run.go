@@ -66,7 +66,8 @@ func newRunner(schedule *Schedule) *runner {
 func (r *runner) runSimulation(trace io.Writer, finish func()) error {
 	schedule := r.schedule
 	config := simulation.Config{
-		Seed: schedule.Seed, Size: schedule.Size, Version: schedule.ProtocolVersion, Trace: trace, ClientCount: len(r.pending), HasOperators: schedule.GetFaults().hasAny(FaultNoOps | FaultOwnChanges),
+		Seed: schedule.Seed, Size: schedule.Size, Version: schedule.ProtocolVersion, VersionLimit: schedule.ProtocolVersion,
+		Trace: trace, ClientCount: len(r.pending), HasOperators: schedule.GetFaults().hasAny(FaultNoOps | FaultOwnChanges),
 		CheckpointBlocks: schedule.CheckpointBlocks, CheckpointBytes: 1 << 30, StateChunkCount: schedule.StateChunkCount, StateChunkSize: schedule.StateChunkSize,
 		Network:   simulation.Conditions{Delay: schedule.getLinkDelay()},
 		Coalition: r.coalition, Byzantine: map[protocol.MemberID][]string{}, ByzantineMessageRate: 20,

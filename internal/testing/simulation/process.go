@@ -112,7 +112,7 @@ func (i *instance) openNode() {
 		Committee: s.epochs.GetCommittee(0), EpochProofs: p.listJoinProofs(), Self: p.replica,
 		FindSigner:  p.findSigner,
 		Environment: i.wrapEnvironment(), FileSystem: p.disk, StorageOptions: storageOptions,
-		Application: i.application,
+		Application: i.application, VersionLimit: s.config.VersionLimit,
 		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(), GetLoss: i.getLoss, GetReception: i.getReception,
 		ClockOrigin: p.clockOrigin, SaveClockOrigin: func(origin time.Time) { p.clockOrigin = origin },
 	})

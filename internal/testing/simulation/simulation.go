@@ -28,6 +28,8 @@ type Config struct {
 	HasOperators bool
 	// Version is the protocol version of the first epoch, by default the highest.
 	Version protocol.Version
+	// VersionLimit is node.Config.VersionLimit of every replica.
+	VersionLimit protocol.Version
 	// AdjustTuning changes the default tuning of every replica.
 	AdjustTuning func(*environment.Tuning)
 	// CheckpointBlocks and CheckpointBytes are the checkpoint intervals, by default 16 and 1 MiB.
