@@ -62,3 +62,33 @@ func TestMistypedIBANUnderAnUnmappedCodeIsRejectedByTheLedger(t *testing.T) {
 	submitted.Creditor = "DE88370400440532013000"
 	require.Equal(t, payer.submitPayment(submitted, http.StatusOK).Reason, "unknown_account")
 }
+
+func TestMistypedIBANIsNoRejectionOfAnIDThatSettles(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, _ := cluster.startMappedBanks()
+	valid, mistyped := newCustomerPayment("p"), newCustomerPayment("p")
+	mistyped.Creditor = "GB28NWBK60161331926819"
+	outcomes := payer.submitBatch(valid, mistyped)
+	require.Equal(t, outcomes[0].Status+" "+outcomes[1].Status+" "+outcomes[1].Reason, "settled unknown duplicate_id")
+
+	valid.ID, mistyped.ID = "pending", "pending"
+	cluster.withholdPayment(valid.ID)
+	waitForOutcome := payer.startPayment(api.NewPaymentRequest, valid)
+	cluster.waitForWithheldRequest()
+	payer.requireError(http.MethodPost, "/v1/payments?timeout_ms=300", mistyped, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "")
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	require.Equal(t, waitForOutcome().Status, payment.StatusSettled)
+}
+
+func TestCancellationOfAPaymentWithAMistypedIBANReportsThatItIsUnpaid(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, _ := cluster.startMappedBanks()
+	mistyped := newCustomerPayment("p")
+	mistyped.Creditor = "GB28NWBK60161331926819"
+	for range 2 {
+		outcome := callEndpoint[api.Outcome](payer, http.MethodPost, "/v1/cancellations", mistyped, http.StatusConflict)
+		require.Equal(t, outcome.Status+" "+outcome.Reason, "rejected unknown_account")
+	}
+	require.Equal(t, cluster.hasReceived(mistyped.Creditor), false)
+}

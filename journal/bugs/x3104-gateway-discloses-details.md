@@ -12,6 +12,8 @@ Found by independent tests of suspected leaks and of a bank's daily use. It incl
 
 **Cost.** The first payment to an account without a bank code now takes a query even if it names its member. A mistyped IBAN under a mapped code gets 409 and uses up no ID, where it got 200 and `rejected`.
 
+**A mistake in the first fix.** It answered at once, without a refusal record. An independent check showed that a mistyped resend of a pending payment then got `rejected` although the ID settled, and that such a payment could never be cancelled. The refusal now takes the path of every other refusal, and its cancellation is `rejected` (`TestMistypedIBANIsNoRejectionOfAnIDThatSettles`, `TestCancellationOfAPaymentWithAMistypedIBANReportsThatItIsUnpaid`).
+
 **Rejected.** Sending a placeholder in place of the mistyped IBAN would have kept the old answer, but lookups and exports would then show an account that nobody named. A 400 would refuse a whole batch for one row.
 
 **Limit.** An IBAN whose bank code is itself mistyped, or is not mapped yet, is public. A gateway of v0.5.0 still pays an IBAN of the wrong length, also after an upgraded gateway of its member has refused it.

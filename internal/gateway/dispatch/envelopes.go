@@ -64,13 +64,14 @@ func (t *Term) sealOperations(operations []*operation) error {
 	return nil
 }
 
-// refuseMistypedIBAN needs no record, because a bank code stays mapped for ever.
+// refuseMistypedIBAN needs a record like other refusals, because a request with the same ID and another IBAN may be pending.
+// It needs no pin, because a bank code stays mapped for ever.
 func (o *operation) refuseMistypedIBAN(current *calendar) {
-	o.isPermanent = true
 	o.reason = payment.ReasonUnknownAccount
 	// An earlier release may have paid it before its identifier expired.
 	if o.hasExpired(current.floor.Cutoff) {
 		o.reason = payment.ReasonExpiredDate
+		o.isPermanent = true
 	}
 }
 

@@ -86,21 +86,21 @@ func (t *Term) checkIndependentGroup(added *group) {
 		return
 	}
 	current := t.calendar.Load()
-	acceptedRows := rows[:0]
 	for index, candidate := range added.operations {
 		candidate.applyHistory(&histories[index], current)
 		isSignable := candidate.mayExecute() && t.checkFieldsByLatestBlock(candidate) == nil
-		if isSignable && t.checkToken(&added.attempt, candidate.Row, &histories[index]) == nil {
-			acceptedRows = append(acceptedRows, candidate.Row)
-		} else {
+		if !isSignable || t.checkToken(&added.attempt, candidate.Row, &histories[index]) != nil {
 			candidate.isKnown = candidate.holder != nil
 			candidate.isWithdrawn = !candidate.isKnown
 		}
 	}
-	if t.sealOperations(added.operations) != nil {
-		// Submit reports the error.
-		acceptedRows = nil
-		for _, candidate := range added.operations {
+	// Submit reports the error or the refusal.
+	isSealed := t.sealOperations(added.operations) == nil
+	acceptedRows := rows[:0]
+	for _, candidate := range added.operations {
+		if isSealed && candidate.needsSealing() {
+			acceptedRows = append(acceptedRows, candidate.Row)
+		} else {
 			candidate.isWithdrawn = !candidate.isKnown
 		}
 	}

@@ -39,6 +39,10 @@ func (r *Row) newRefusal(reason payment.Reason) payment.Refusal {
 	if r.isCancellation && reason == payment.ReasonFutureDate {
 		refusal.Date = 0
 	}
+	// Digest omits the accounts, so a pinned batch would repeat this reason for the payment with the corrected IBAN.
+	if reason == payment.ReasonUnknownAccount {
+		refusal.Reason = payment.ReasonNone
+	}
 	return refusal
 }
 
