@@ -89,6 +89,8 @@ Each page records one design decision: the problem, the options with their numbe
 ## Gateways and clients
 
 - [Review of the envelope](envelope-review.md)
+- [The age of keys and owners](key-freshness.md)
+- [What a successor knows of its predecessor's payments](successor-ids.md)
 - [Backlogs, and the replica's priority over its gateway](gateway-priority.md)
 - [The payment stream](payment-stream.md)
 - [Private details](private-details.md)

@@ -53,7 +53,7 @@ One machine with tmpfs, in three runs that alternate with v0.4.0. The load is da
 | The same for a single payment | 217 (208–225) | 231 (223–254) |
 
 The next table has the seconds until one distant voter of seven has rejoined under the standard load, on a host that defaults to CUBIC. Each range covers a cut, a restart and an empty disk,
-with and without 10% jitter, in one run of the part `links` on 5 cores. "None" means no rejoin within 40 s of the cut, which is [known issue](../docs/known-issues.md) R601.
+with and without 10% jitter, in one run of the part `links` on 5 cores. "None" means no rejoin within 40 s of the cut, which is [known issue](../README.md#known-issues) R601.
 
 | Round trip | Loss | This version | v0.4.0 |
 |---|---|---|---|

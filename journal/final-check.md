@@ -56,7 +56,7 @@ The other runs are scripts outside the repository.
 
 - **The participants.** With 120 concurrent payers, a participant got `reservation_limit`, a documented outcome that the checker did not know. Since 58142a68 it accepts that outcome for a participant that has made 256 reservations.
   That count is only an upper bound of what the ledger holds, because no response shows when a decided reservation is collected. The seven seeds then passed, and three of them reached the limit again, with at least 101 undecided reservations.
-- **W20** is a [known issue](../docs/known-issues.md) without a fix.
+- **W20** is a [known issue](../README.md#known-issues) without a fix.
 - **R8.** Behind 6 Mbit/s, the lag from 10 s after the heal was up to 3.1 s, against a limit of 3 s. This is [the remaining lag](bugs/r8-thin-link-rejoin.md#a-remaining-lag-in-the-first-case), which the known issues had omitted.
 - **L14** ended with ENOSPC when the machine's disk was full. A second run passed.
 - The reproductions ran four at a time on 4 cores, and those of rejoins and overload two at a time on 9. That is less than the 3 and 8 cores that each asks for.

@@ -13,7 +13,7 @@ type Result struct {
 	CaseCounts map[string]int
 	// Violations has, for the name of each broken promise, a description of each case that broke it.
 	Violations map[string][]string
-	// KnownIssueCounts has, for an ID in docs/known-issues.md, the number of cases that showed it. They are not in Violations.
+	// KnownIssueCounts has, for an ID of the known issues in README.md, the number of cases that showed it. They are not in Violations.
 	KnownIssueCounts map[string]int
 }
 

@@ -16,7 +16,7 @@ func ExpectFailure(t testing.TB, bugID string, check func(t testing.TB)) {
 	if failures := collectFailures(t, check); len(failures) > 0 {
 		t.Logf("expected failure of known issue %s: %s", bugID, strings.Join(failures, "; "))
 	} else {
-		t.Errorf("the test of known issue %s did not fail: remove ExpectFailure and the issue's row in docs/known-issues.md", bugID)
+		t.Errorf("the test of known issue %s did not fail: remove ExpectFailure and the issue's row in README.md", bugID)
 	}
 }
 
