@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -45,4 +49,27 @@ func TestBatchesThatWaitForAPayeeHoldNoBudgetOfAStandby(t *testing.T) {
 	for _, outcome := range outcomes {
 		require.Equal(t, fmt.Sprint(outcome.Outcomes[0].Status, " ", outcome.Outcomes[0].Repeated), "settled false")
 	}
+}
+
+func TestStreamLineThatWaitsForAPayeeHoldsNoConnectionToThePayer(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	settings := &cluster.directories[0].Settings
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: settings.Listen.Gateway})
+	var answeredBatchCount atomic.Int32
+	relay := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		proxy.ServeHTTP(writer, request)
+		if request.URL.Path == api.BatchesPath {
+			answeredBatchCount.Add(1)
+		}
+	}))
+	t.Cleanup(relay.Close)
+	settings.Gateway.AdvertiseAddress = relay.Listener.Addr().String()
+	payee, _, standby := cluster.startManualPayee(), cluster.startPayer(), cluster.startStandby(2)
+	standby.waitUntilReady()
+	stream := standby.openRawStream("?timeout_ms=60000")
+	stream.writeText(encodeLines(newInstantPayment("p", longDeadline)))
+	reservation := payee.waitForReservation("p")
+	require.WaitUntil(t, longDeadline/2, "the forwarded request has ended", func() bool { return answeredBatchCount.Load() > 0 })
+	payee.decidePayment(reservation, true, "")
+	require.Equal(t, stream.readLine().Status, payment.StatusSettled)
 }

@@ -13,8 +13,10 @@ One long poll collects all deferred responses. The payer repeats a response unti
 | The standby sends the request again after the decision | The outcome would count as repeated, and refused rows of a batch could execute |
 | HTTP/2 between gateways | It needs another mechanism for the budget and the stall timer, and h2c on loopback |
 
+The first fix missed the lines of a payment stream, which waited in another function. An independent check found seven takeovers with 2,000 such lines. Both entries now share `waitForPayees`.
+
 A waiting request still holds its caller's own connection. If either gateway runs v0.5.0, a request waits as before.
 
-**Tests.** `TestDeferredRequestsHoldNoConnectionAndAreNoStall`, `TestDeferredResponseSurvivesALostPoll`, `TestPayerEndsADeferredRequestWhoseCallerHasGone` and `TestBatchesThatWaitForAPayeeHoldNoBudgetOfAStandby`.
+**Tests.** `TestDeferredRequestsHoldNoConnectionAndAreNoStall`, `TestDeferredResponseSurvivesALostPoll`, `TestPayerEndsADeferredRequestWhoseCallerHasGone`, `TestStreamLineThatWaitsForAPayeeHoldsNoConnectionToThePayer` and `TestBatchesThatWaitForAPayeeHoldNoBudgetOfAStandby`.
 
 **Cost.** One goroutine for each forwarded request: on three shared cores, forwarding to an empty endpoint took 48 to 59 µs in place of 38 to 48 µs, in three alternating runs. The poll takes one connection. A response that is ready between two polls waits for up to one round trip between the gateways.

@@ -60,20 +60,8 @@ type notification struct {
 	outcome dispatch.Outcome
 }
 
-// WaitForOutcomes replaces each of outcomes, which term has returned, by its final one if it is reserved.
-func (s *Service) WaitForOutcomes(ctx context.Context, term *dispatch.Term, outcomes []dispatch.Outcome) (failure error) {
-	s.WaitForEach(ctx, term, outcomes, func(index int, final *dispatch.Outcome, err error) {
-		if err == nil {
-			outcomes[index] = *final
-		} else {
-			failure = err
-		}
-	})
-	return failure
-}
-
-// WaitForEach calls report once for each of outcomes that is reserved, on the calling goroutine, as soon as it has the
-// final outcome or an error. Every error satisfies dispatch.IsOutcomeUnknown.
+// WaitForEach calls report once for each of outcomes, which term has returned, that is reserved, on the calling goroutine,
+// as soon as it has the final outcome or an error. Every error satisfies dispatch.IsOutcomeUnknown.
 func (s *Service) WaitForEach(ctx context.Context, term *dispatch.Term, outcomes []dispatch.Outcome, report func(index int, final *dispatch.Outcome, err error)) {
 	c := s.getCollector(term)
 	notifications := make(chan notification, len(outcomes))

@@ -50,9 +50,7 @@ func (s *Server) executeLines(ctx context.Context, x *exchange, submitted *trans
 			report(index, &dispatched[index], dispatched[index].Failure)
 		}
 	}
-	if hasReservation(dispatched) {
-		s.Acceptance.WaitForEach(ctx, x.route.Term, dispatched, report)
-	}
+	s.waitForPayees(ctx, x, submitted, dispatched, report)
 	if hasTermEnded {
 		return nil, dispatch.MarkUnknown(dispatch.ErrTermEnded)
 	}

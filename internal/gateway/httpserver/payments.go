@@ -212,18 +212,33 @@ func (s *Server) checkAndDispatch(ctx context.Context, x *exchange, submitted *t
 	return s.dispatchTransfers(ctx, x, submitted)
 }
 
+// waitForPayees is Acceptance.WaitForEach for the outcomes of submitted. A payee decides how long that takes, so x first
+// releases what other requests need.
+func (s *Server) waitForPayees(ctx context.Context, x *exchange, submitted *transfers, outcomes []dispatch.Outcome, report func(int, *dispatch.Outcome, error)) {
+	if !hasReservation(outcomes) {
+		return
+	}
+	if submitted.releaseBudgets != nil {
+		submitted.releaseBudgets()
+	}
+	if x.standby != nil {
+		x.standby.DeferResponse()
+	}
+	s.Acceptance.WaitForEach(ctx, x.route.Term, outcomes, report)
+}
+
 func (s *Server) executeTransfers(ctx context.Context, x *exchange, submitted *transfers) ([]api.Outcome, error) {
 	results, err := s.checkAndDispatch(ctx, x, submitted)
-	if err == nil && hasReservation(results) {
-		// A payee decides how long this takes, and must not delay other batches.
-		if submitted.releaseBudgets != nil {
-			submitted.releaseBudgets()
-		}
-		if x.standby != nil {
-			x.standby.DeferResponse()
-		}
-		err = s.Acceptance.WaitForOutcomes(ctx, x.route.Term, results)
+	if err != nil {
+		return nil, err
 	}
+	s.waitForPayees(ctx, x, submitted, results, func(index int, final *dispatch.Outcome, failure error) {
+		if failure == nil {
+			results[index] = *final
+		} else {
+			err = failure
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
