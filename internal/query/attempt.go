@@ -9,7 +9,7 @@ import (
 const (
 	// minProgressSize is the number of bytes that must arrive within each hedgeDelay to count as progress.
 	minProgressSize = 8 << 10
-	// progressHedgeDelay replaces hedgeDelay for an attempt that makes progress. It doubles with each such attempt of
+	// progressHedgeDelay replaces hedgeDelay for a page that makes progress. It doubles with each such attempt of
 	// one query, because all copies of an answer share the reader's link.
 	progressHedgeDelay = 2 * time.Second
 	maxDoublingCount   = 2
@@ -18,8 +18,12 @@ const (
 // attemptProgress is what the goroutine of one attempt tells gatherAnswers.
 type attemptProgress struct {
 	getReceivedSize atomic.Pointer[func() uint64]
+	// isPage means that the query is for a page of history. Only then does progress defer a hedge.
+	isPage atomic.Bool
 	// hasAnswer means that the replica has answered, and that the verification waits for other replicas.
 	hasAnswer atomic.Bool
+	// isAnswerSlow means that the bytes of the answer alone would not have counted as progress.
+	isAnswerSlow atomic.Bool
 
 	// Only gatherAnswers uses the remaining fields. receivedSize was the value of getReceivedSize at progressTime.
 	receivedSize uint64
@@ -36,18 +40,24 @@ func ReportReceivedSize(ctx context.Context, getReceivedSize func() uint64) {
 	}
 }
 
-// reportAnswer records that the attempt of ctx no longer waits for its own replica.
-func reportAnswer(ctx context.Context) {
-	ctx.Value(progressKey{}).(*attemptProgress).hasAnswer.Store(true)
+// getProgress returns the progress of the attempt that has received ctx from gatherAnswers.
+func getProgress(ctx context.Context) *attemptProgress {
+	return ctx.Value(progressKey{}).(*attemptProgress)
 }
 
-// isStalled reports whether the attempt has made no progress for hedgeDelay.
+// reportAnswer records that an answer of size bytes has arrived after delay.
+func (p *attemptProgress) reportAnswer(size int, delay time.Duration) {
+	p.isAnswerSlow.Store(size < minProgressSize*int(delay/hedgeDelay))
+	p.hasAnswer.Store(true)
+}
+
+// isStalled reports whether the attempt has made no progress for hedgeDelay. Bytes after the answer are no progress.
 func (p *attemptProgress) isStalled(now time.Time) bool {
-	if getReceivedSize := p.getReceivedSize.Load(); getReceivedSize != nil {
+	if getReceivedSize := p.getReceivedSize.Load(); getReceivedSize != nil && !p.hasAnswer.Load() {
 		if size := (*getReceivedSize)(); size >= p.receivedSize+minProgressSize {
 			p.receivedSize = size
 			p.progressTime = now
 		}
 	}
-	return !p.hasAnswer.Load() && now.Sub(p.progressTime) >= hedgeDelay
+	return now.Sub(p.progressTime) >= hedgeDelay
 }

@@ -19,6 +19,7 @@ const (
 	hedgeDelay     = 400 * time.Millisecond
 	demotionPeriod = 30 * time.Second
 	// A replica whose progress has deferred a hedge in vain is asked last for distrustPeriod, and defers none meanwhile.
+	// One whose page was too small for its time is only asked last, because the bytes may have answered another query.
 	distrustPeriod = 10 * time.Minute
 	attemptTimeout = 15 * time.Second
 	// retryInterval is the first delay before a replica that failed is asked again. The delay doubles
@@ -58,25 +59,23 @@ func (r *replicaRanking) listReplicas(committee *protocol.Committee) []protocol.
 	return replicas
 }
 
-func (r *replicaRanking) demoteReplica(replica protocol.MemberID) {
+func (r *replicaRanking) demoteReplica(replica protocol.MemberID, period time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.demotedUntil[replica] = time.Now().Add(demotionPeriod)
+	r.demotedUntil[replica] = time.Now().Add(max(period, time.Until(r.demotedUntil[replica])))
 }
 
-// distrustReplica exempts the member's own replica, whose answers usually cross no thin link.
 func (r *replicaRanking) distrustReplica(replica protocol.MemberID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if replica != r.preferred {
-		r.distrustedUntil[replica] = time.Now().Add(distrustPeriod)
-	}
+	r.distrustedUntil[replica] = time.Now().Add(distrustPeriod)
 }
 
-func (r *replicaRanking) isDistrusted(replica protocol.MemberID) bool {
+// mayDeferHedge is false for the member's own replica, whose answers usually cross no thin link.
+func (r *replicaRanking) mayDeferHedge(replica protocol.MemberID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return time.Until(r.distrustedUntil[replica]) > 0
+	return replica != r.preferred && time.Until(r.distrustedUntil[replica]) <= 0
 }
 
 var errDisagreement = errors.New("too few replicas give the same answer")
@@ -101,10 +100,15 @@ func (c *candidate) updateSlowness(ranking *replicaRanking, now time.Time, copyC
 	if c.isSlow || age < hedgeDelay {
 		return
 	}
-	c.isSlow = isStalled || age >= progressHedgeDelay<<copyCount || ranking.isDistrusted(c.replica)
+	isStalled = isStalled || !c.progress.isPage.Load() || !ranking.mayDeferHedge(c.replica)
+	c.isSlow = isStalled || age >= progressHedgeDelay<<copyCount
+	// Faulty replicas can delay the verification, so the sender of the answer is not blamed for it.
+	if c.progress.hasAnswer.Load() {
+		return
+	}
 	c.hasDeferredHedge = c.hasDeferredHedge || !c.isSlow
 	if isStalled {
-		ranking.demoteReplica(c.replica)
+		ranking.demoteReplica(c.replica, demotionPeriod)
 	}
 }
 
@@ -176,6 +180,9 @@ func gatherRepeatedAnswers[T any](
 			current := completed.candidate
 			current.isRunning = false
 			if completed.err == nil {
+				if current.hasDeferredHedge && current.progress.isAnswerSlow.Load() {
+					ranking.demoteReplica(current.replica, distrustPeriod)
+				}
 				if !current.isAnswered {
 					current.isAnswered = true
 					unansweredCount--

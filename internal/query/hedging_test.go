@@ -3,6 +3,7 @@ package query_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,6 +109,45 @@ func TestReplicaThatSendsEndlessBytesOrNoneDelaysFewReads(t *testing.T) {
 				}
 				if totalDelay == 0 || totalDelay > test.maxTotalDelay {
 					t.Errorf("the reads of 5 minutes waited for %v, expected a positive time of at most %v", totalDelay, test.maxTotalDelay)
+				}
+			})
+		})
+	}
+}
+
+// The faulty replicas send bytes that belong to no answer, and then the true answer just before a hedge of a page.
+func TestPaddingOfFaultyReplicasDelaysFewReads(t *testing.T) {
+	const readCount = 300
+	for name, faultyReplicas := range map[string][]int{"others": {1, 4, 7}, "own": {0}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				page, chain := newLinkedPage(1, 1)
+				reader := query.NewReader(fixture.NewCommittee(10), func(ctx context.Context, replica int, payload []byte) ([]byte, error) {
+					var request query.Request
+					err := protocol.Decode(payload, &request)
+					if slices.Contains(faultyReplicas, replica) {
+						start := time.Now()
+						query.ReportReceivedSize(ctx, func() uint64 { return 100 * uint64(time.Since(start).Milliseconds()) })
+						err = wait.Sleep(ctx, 1850*time.Millisecond)
+					} else if replica == 0 {
+						err = errors.New("the replica lacks the block")
+					}
+					if request.Kind == query.KindBlocks {
+						return protocol.Encode(&query.Response{Answer: page}), err
+					}
+					return protocol.Encode(&query.Response{Answer: chain[:]}), err
+				}, 0)
+				var totalDelay time.Duration
+				for range readCount {
+					start := time.Now()
+					_, err := reader.ReadBlocks(t.Context(), 1, 1)
+					require.NoError(t, err)
+					totalDelay += time.Since(start)
+					time.Sleep(200 * time.Millisecond)
+				}
+				// Each faulty replica may use the time of one page, and one hedge delay in each of three demotion periods.
+				if limit := time.Duration(len(faultyReplicas)) * 3200 * time.Millisecond; totalDelay == 0 || totalDelay > limit {
+					t.Errorf("%d reads waited for %v, expected a positive time of at most %v", readCount, totalDelay, limit)
 				}
 			})
 		})

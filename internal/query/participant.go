@@ -123,9 +123,9 @@ func (r *Reader) IsParticipant() bool { return r.links != nil }
 // the pages that it passes, so that a reader in ascending order reads each page at most twice.
 func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Sequence) ([]Entry, protocol.Sequence, error) {
 	poll := idlePoll{startTime: time.Now()}
-	// skipped holds the senders of the latest skipped pages, which nobody has verified. They are not asked again until
-	// f+1 replicas have sent one, so the faulty ones cannot keep the read from reaching a correct one.
-	var skipped []protocol.MemberID
+	// senders holds the senders of the latest pages, which may have denied new blocks or ended early on purpose. They are not
+	// asked again until f+1 replicas have sent one, so the faulty ones cannot keep the read from reaching a correct one.
+	var senders []protocol.MemberID
 	for {
 		if entries, next, isCached := r.links.findEntries(first, last); isCached {
 			return entries, next, nil
@@ -140,21 +140,21 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 				return nil, 0, err
 			}
 		}
-		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, skipped, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
+		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, senders, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
 		switch {
 		case err != nil:
 			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
 		case page.Last < first:
-			skipped = append(slices.Clip(skipped), page.sender)
-			if len(skipped) >= r.getAgreementCount(r.GetEpochs().Latest()) {
-				skipped = nil
-			}
 		case page.Next >= first:
 			r.links.addPage(first, &page.LinkedHistory)
 			r.links.addPageEnd(page.Next)
 		default:
 			r.links.addPage(first, &page.LinkedHistory)
 			return selectEntries(page.Entries, first, last), min(page.Last, last) + 1, nil
+		}
+		senders = append(slices.Clip(senders), page.sender)
+		if len(senders) >= r.getAgreementCount(r.GetEpochs().Latest()) {
+			senders = nil
 		}
 	}
 }

@@ -121,7 +121,7 @@ func fetchAnswer[T any](ctx context.Context, r *Reader, query Request, decode fu
 	return fetchAnswerExcept(ctx, r, query, nil, decode)
 }
 
-var errExcluded = errors.New("the replica has already denied that there is a new block")
+var errExcluded = errors.New("the replica has already sent a page that did not complete the read")
 
 // fetchAnswerExcept is fetchAnswer that asks none of excluded.
 func fetchAnswerExcept[T any](
@@ -132,11 +132,13 @@ func fetchAnswerExcept[T any](
 			if slices.Contains(excluded, replica) {
 				return decoded, errExcluded
 			}
+			progress, startTime := getProgress(ctx), time.Now()
+			progress.isPage.Store(query.Kind == KindBlocks || query.Kind == KindLinkedHistory || query.Kind == KindKeyHistory)
 			answer, err := r.sendQuery(ctx, committee, replica, query)
 			if err != nil {
 				return decoded, err
 			}
-			reportAnswer(ctx)
+			progress.reportAnswer(len(answer), time.Since(startTime))
 			return decode(ctx, replica, answer)
 		}, func(decoded T) int {
 			result = decoded

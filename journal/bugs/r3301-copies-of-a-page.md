@@ -7,4 +7,6 @@
   Progress can be feigned, so a replica that has deferred a hedge and then fails or is overtaken defers none for 10 minutes.
 - **Rejected.** A delay that follows the duration of earlier downloads can be inflated by a faulty replica with valid but slow pages. A message that cancels a query needs a new wire version, and would not help a participant, whose responses are queued whole.
 - **Tests.** `TestPageThatArrivesSlowlyIsRarelyRequestedAgain`: 1.5 MB at 10 Mbit/s took 11 copies, and now takes one. `TestReplicaThatSendsEndlessBytesOrNoneDelaysFewReads` bounds the cost of feigned progress.
-- **Cost.** A faulty replica that sends bytes and then a valid page can delay a read by 2 s in place of 0.4 s. A page that takes over 2 s is still downloaded twice.
+- **A regression of the first fix.** An independent check showed that padding counted as progress for every query, even for a digest: three voters of ten made 29 of 40 instant payments expire, and the member's own replica was never demoted.
+  Now only pages from other members' replicas defer a hedge, a page that is too small for its time demotes its sender, and the wait for a digest counts against nobody (`TestPaddingOfFaultyReplicasDelaysFewReads`).
+- **Cost.** A faulty replica can delay the read of a large page by 2 s in place of 0.4 s. On a thin link, it can also overtake correct senders with a denial, so that they lose their extra time. A page that takes over 2 s is still downloaded twice.

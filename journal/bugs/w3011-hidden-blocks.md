@@ -6,3 +6,4 @@
 - **Fix.** The sender of an unverified page is not asked again until f+1 replicas have sent one, so every cycle reaches a correct replica. A replica that has answered is no longer demoted for the wait for others.
 - **Test.** `TestFastReplicasThatDenyNewBlocksHideNothingFromAFollower` fails without the fix. On real processes the longest delay is now 0.7 s.
 - **Other reads that trust one replica.** The incoming index and the day's close take only a hint of when to work. The download of the outbox takes a hint that it verifies. The handovers of a statement and the lists of reservations have their own entries.
+- **A second way.** An independent check had a voter send true pages of one block, which H3209's fix permits, so that a follower fell ever further behind. The rule now covers the sender of every page that does not complete the read (`TestReplicasThatSendPagesOfOneBlockDoNotSlowAFollower`).
