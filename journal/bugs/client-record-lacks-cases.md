@@ -1,0 +1,14 @@
+# The client record lacked cases on a slow machine
+
+A run beside other load failed `TestPromisesHoldUnderFaults/upgrade` with "the run has no case of the promise opened-once". No promise was broken.
+
+The fault phase lasts 6 s of wall-clock time, so the number of cases depends on the CPU time that the run gets. Each client finishes its first workload, which was meant to
+cover every promise, but that ensures no case. Only two clients open accounts, and on a busy core each completes just that one workload. It ends early if the proxy answers its
+first payment with 404 or 408, and it makes two attempts at each opening. A case of `final-404` or `final-409` also needs the proxy to hold the right request.
+With the default flags, one of two runs on a busy core had no case of `final-409`, and a run on two shared cores had none of `opened-once`.
+
+`runUntilCovered` now follows a run that breaks no promise but lacks a case by one of twice the duration, with the same seed. The first run is unchanged, a violation in any run
+fails the test at once, and one run must still have every case. The test fails if the fourth lacks one, as it does with `-clients 0`.
+The tests of instant payments, of the Python example and of late copies at v0.4.0 had the same dependence, and use the same function.
+
+Cost: none if the first run has its cases, and otherwise up to 84 s more of faults.
