@@ -85,6 +85,7 @@ func (r *replica) runHandshake(ctx context.Context, tcp *net.TCPConn) (*link.Con
 	if r.needsProofs.Swap(false) {
 		err := r.client.endpoint.ExchangeProofs(ctx, secured)
 		r.refusesKey.Store(errors.Is(err, handshake.ErrUnknownKey))
+		r.recordRemovalClaim(err)
 		return nil, cmp.Or(err, r.failures.GetFailure(), ErrNotConnected)
 	}
 	secured.SetQueueLimit(sendQueueLimit)
@@ -92,6 +93,7 @@ func (r *replica) runHandshake(ctx context.Context, tcp *net.TCPConn) (*link.Con
 	r.needsProofs.Store(err != nil && ctx.Err() == nil)
 	if err == nil {
 		r.refusesKey.Store(false)
+		r.claimsRemoval.Store(false)
 	}
 	return secured, err
 }

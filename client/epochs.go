@@ -70,7 +70,7 @@ func (c *Client) CheckKey() error {
 }
 
 func (c *Client) checkKeyLocked() error {
-	if c.lacksParticipantKey.Load() {
+	if c.lacksParticipantKey.Load() || c.isParticipantRemoved() {
 		return fmt.Errorf("%w: %w", ErrKeyRetired, ErrKeyRefused)
 	}
 	if id, committee := c.credentials.Load().id, c.GetEpochs().Latest(); committee.IsKeyRetired(id) {

@@ -90,10 +90,14 @@ func (c *Client) IsKeyRefusedByQuorum() bool {
 	return c.reader.IsParticipant() && c.countKeyRefusals() >= c.GetEpochs().Latest().Quorum()
 }
 
-func (c *Client) countKeyRefusals() (count int) {
+func (c *Client) countKeyRefusals() int {
+	return c.countVoters(func(r *replica) bool { return r.refusesKey.Load() })
+}
+
+func (c *Client) countVoters(isCounted func(*replica) bool) (count int) {
 	replicas := c.listReplicas()
 	for _, voter := range c.GetEpochs().Latest().ListVoters() {
-		if int(voter) < len(replicas) && replicas[voter].refusesKey.Load() {
+		if int(voter) < len(replicas) && isCounted(replicas[voter]) {
 			count++
 		}
 	}

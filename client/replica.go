@@ -34,6 +34,8 @@ type replica struct {
 	needsProofs atomic.Bool
 	// refusesKey is set while the replica's latest statement is that the client's key is not in force.
 	refusesKey atomic.Bool
+	// claimsRemoval is set from the replica's claim that the key's participant has been removed until it accepts the key.
+	claimsRemoval atomic.Bool
 
 	// The client's mutex guards these fields. endAttempt ends the current dial, connection or delay.
 	connection  *connection

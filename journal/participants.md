@@ -56,4 +56,3 @@ The release of overdue reservations used the same function. `TestParticipantDeci
 - The simulator and the reference checker have no participants; the scenario in `internal/testing/participants` and the command tests cover them.
 - A link tells the payer the payee's previous block. See [W1790](bugs/w1790-link-shows-a-block.md).
 - `keys hand-over` of a former participant's key opens its envelopes online, but not in an offline export or statement unless the member has a retired key of its own.
-- No proof tells a removed participant that it has left, so its gateway does not exit.

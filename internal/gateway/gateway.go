@@ -91,7 +91,7 @@ type Gateway struct {
 func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 	g := &Gateway{
 		directory: directory, member: protocol.MemberID(directory.Self.ID), health: options.Health, logger: options.Logger,
-		onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval && !directory.IsParticipant(),
+		onOrdering: options.OnOrdering, stopsForRemoval: options.StopsForRemoval,
 	}
 	if err := g.openClient(options); err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ const removalCheckInterval = 250 * time.Millisecond
 // caught up. Replicas refuse a retired client key, so a gateway that has caught up started before the removal.
 func (g *Gateway) checkRemovalAtStart(ctx context.Context) error {
 	for wait.Sleep(ctx, removalCheckInterval) == nil && !g.elector.HasCaughtUp() {
-		if !g.client.GetEpochs().Latest().IsActive(g.member) {
+		if g.client.IsMemberRemoved() {
 			return fmt.Errorf("member %d: %w", g.member, config.ErrMemberRemoved)
 		}
 	}

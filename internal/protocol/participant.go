@@ -187,6 +187,15 @@ func (p *Participants) HasHadKey(key signing.PublicKey) bool {
 	return exists
 }
 
+// IsRemoved reports whether key, of any generation, belongs to a removed participant.
+func (p *Participants) IsRemoved(key signing.PublicKey) bool {
+	if p == nil {
+		return false
+	}
+	index, exists := p.indexByKey.Load(key)
+	return exists && index.(int) < len(p.entries) && p.entries[index.(int)].Status == ParticipantRemoved
+}
+
 // FindKey returns the number of the client or gateway key publicKey, if that is in force.
 func (p *Participants) FindKey(publicKey signing.PublicKey) (key KeyID, isInForce bool) {
 	if p == nil {

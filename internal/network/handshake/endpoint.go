@@ -39,6 +39,8 @@ type Config struct {
 	// AdoptEpochs takes a verified extension of an earlier result of GetEpochs. If it is nil, proofs are
 	// only sent.
 	AdoptEpochs func(*protocol.Epochs)
+	// IsParticipantRemoved, if it is set, reports whether a key has belonged to a participant that a vote has removed.
+	IsParticipantRemoved func(signing.PublicKey) bool
 }
 
 // Endpoint is one process's end of its handshakes for one service.

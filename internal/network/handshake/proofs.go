@@ -40,7 +40,11 @@ func (e *Endpoint) ExchangeProofs(ctx context.Context, connection *link.Connecti
 	if err := e.transferProofs(connection, own, remote, func(int) error { return nil }); err != nil || remote.IsKeyKnown {
 		return err
 	}
-	return fmt.Errorf("the replica refuses the key of this process in epoch %d: %w", remote.Epoch, ErrUnknownKey)
+	cause := ErrUnknownKey
+	if own.Epoch == remote.Epoch && readRemovalNotice(connection) {
+		cause = ErrParticipantRemoved
+	}
+	return fmt.Errorf("the replica refuses the key of this process in epoch %d: %w", remote.Epoch, cause)
 }
 
 // FetchProofs runs the dialer's TLS handshake and one proof exchange, whatever the key of either end. It closes tcp.
@@ -59,6 +63,9 @@ func (e *Endpoint) serveProofExchange(ctx context.Context, connection *link.Conn
 	own := e.NewHello()
 	own.IsProofExchange, own.IsKeyKnown = true, isKeyKnown
 	connection.Send(protocol.Encode(own))
+	if own.Epoch == remote.Epoch && !isKeyKnown {
+		e.sendNoticeIfRemoved(connection)
+	}
 	return e.transferProofs(connection, own, remote, func(size int) error {
 		switch {
 		case own.Epoch < remote.Epoch:

@@ -90,7 +90,10 @@ func New(config Config) (*Frontend, error) {
 	f.membership.Store(&membership{})
 	f.EnterEpoch(protocol.NewEpochs(config.Committee))
 	var err error
-	f.endpoint, err = handshake.NewEndpoint(handshake.Config{Service: handshake.ClientService, PrivateKey: config.ReplicaKey, GetEpochs: f.getEpochs, Logger: config.Logger})
+	f.endpoint, err = handshake.NewEndpoint(handshake.Config{
+		Service: handshake.ClientService, PrivateKey: config.ReplicaKey, GetEpochs: f.getEpochs, Logger: config.Logger,
+		IsParticipantRemoved: func(key signing.PublicKey) bool { return f.getParticipants().IsRemoved(key) },
+	})
 	if err != nil {
 		return nil, err
 	}
