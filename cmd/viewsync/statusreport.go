@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
+	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -122,6 +124,26 @@ func (r *statusReport) checkRestart() error {
 
 // checkDiskReplacement returns the reason why losing a data directory is not safe, or nil.
 func (r *statusReport) checkDiskReplacement() error {
+	return cmp.Or(r.checkReplicaLoss(), r.checkOutboxRecovery())
+}
+
+// checkOutboxRecovery fails if the gateway in a replica could not rebuild its outbox.
+func (r *statusReport) checkOutboxRecovery() error {
+	for _, row := range r.rows {
+		if row.Status == nil {
+			continue
+		}
+		for _, problem := range row.Problems {
+			if problem.Name == checkpoint.ProblemHistoryOffline {
+				return fmt.Errorf("replica %d: %s", row.ID, problem.Cause)
+			}
+		}
+	}
+	return nil
+}
+
+// checkReplicaLoss is checkDiskReplacement for a member that no longer needs its gateway.
+func (r *statusReport) checkReplicaLoss() error {
 	if err := r.checkRestart(); err != nil {
 		return err
 	}
@@ -140,7 +162,7 @@ func (r *statusReport) checkRemoval() error {
 				archived.FirstSequence, archived.LastSequence, r.observer.Quorum, row.ID)
 		}
 	}
-	return r.checkDiskReplacement()
+	return r.checkReplicaLoss()
 }
 
 // errArchiveUnreported means that a replica's build leaves archived blocks out of history.redundant.

@@ -29,7 +29,7 @@ import (
 // newCheckpointMonitor locates the member's checkpoints in gateway.checkpoint_directory, or else beside the archive.
 func (g *Gateway) newCheckpointMonitor(directory *config.Directory, identity outgoingindex.Identity) (*checkpoint.Monitor, error) {
 	settings, prefix := &directory.Settings, fmt.Sprintf("checkpoints-%x-%d", identity.Cluster[:8], identity.Member)
-	monitor := &checkpoint.Monitor{DescribeGateway: g.describeGateway, TakeIncomingSnapshot: g.takeIncomingSnapshot, Health: g.health}
+	monitor := &checkpoint.Monitor{DescribeGateway: g.describeGateway, TakeIncomingSnapshot: g.takeIncomingSnapshot, FindOfflineBlock: g.findOfflineBlock, Health: g.health}
 	var objects archive.MutableStore
 	if settings.History.S3 != nil && settings.Gateway.CheckpointDirectory == "" {
 		bucket := *settings.History.S3

@@ -67,6 +67,8 @@ type Gateway struct {
 	reader    *query.Reader
 	health    *health.Registry
 	logger    *slog.Logger
+	// dayLength is the length of a business day.
+	dayLength time.Duration
 
 	server        *httpserver.Server
 	authenticator *access.Authenticator
@@ -135,6 +137,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 		return err
 	}
 	g.authenticator = authenticator
+	g.dayLength = cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour)
 	limits := listener.GetLimits(g.client.GetEpochs())
 	committee := directory.Cluster.ToProtocol()
 	identity := outgoingindex.Identity{Cluster: committee.ClusterID, Member: g.member, LegacyKey: directory.Self.GetGatewayKeyID()}
@@ -153,7 +156,7 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	g.elector = election.New(election.Config{
 		Sealer: g.sealer, Opener: recordOpener{g.keyring, g.reader}, Audit: auditLog,
 		Client: g.client, Reader: g.reader, URL: url, MaxOpenFiles: limits.OutboxFiles - g.incoming.MaxOpenFiles, Health: g.health, Logger: g.logger,
-		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: cmp.Or(time.Duration(rules.Schedule.DaySeconds)*time.Second, 24*time.Hour),
+		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: g.dayLength,
 		OutboxOptions: []outgoingindex.Option{
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,9 @@ type DiskLoss struct {
 	RecoverySource  string `json:"recovery_source"`
 	// CheckpointSequence is the last block that the checkpoint covers, if that is the source.
 	CheckpointSequence protocol.Sequence `json:"checkpoint_sequence"`
+	// OfflineSequence, unless it is 0, is a block that the recovery needs and no replica serves. RecoverySeconds then
+	// counts from its return.
+	OfflineSequence protocol.Sequence `json:"offline_sequence,omitzero"`
 }
 
 // Gateway is what a Monitor knows of its gateway at one time.
@@ -62,9 +66,13 @@ type Monitor struct {
 	TakeIncomingSnapshot func() *Snapshot
 	// CheckLocation says whether to publish, and why the store would be lost with the outbox, if it would.
 	CheckLocation func(context.Context) (shouldPublish bool, risk error)
-	Health        *health.Registry
+	// FindOfflineBlock returns a block that a rebuild from history needs and no replica serves, or 0. It may be nil.
+	FindOfflineBlock func(context.Context) protocol.Sequence
+	Health           *health.Registry
 
 	latest atomic.Pointer[roundResult]
+	// offlineSequence is the latest result of FindOfflineBlock.
+	offlineSequence atomic.Uint64
 }
 
 type roundResult struct {
@@ -88,6 +96,11 @@ func (m *Monitor) Run(ctx context.Context) {
 		return 0
 	})
 	go m.reportDiskLoss(ctx)
+	if m.FindOfflineBlock != nil {
+		var probing sync.WaitGroup
+		defer probing.Wait()
+		probing.Go(func() { m.reportOfflineHistory(ctx) })
+	}
 	failing := m.Health.Register("gateway_checkpoint_failing", health.Warning, (takeoverRounds+2)*m.Interval)
 	for delay := min(statusInterval, m.Interval); wait.Sleep(ctx, delay) == nil; delay = m.Interval {
 		shouldPublish, risk := m.CheckLocation(ctx)
@@ -134,6 +147,8 @@ func (m *Monitor) EstimateDiskLoss() DiskLoss {
 		_, held = outgoingindex.DescribeSnapshot(latest.published.Snapshot)
 		loss.RecoverySource, loss.CheckpointSequence = SourceCheckpoint, latest.published.Cursor
 		duration = outgoingindex.EstimateFilterDownload(latest.published.GetStatistics())
+	} else {
+		loss.OfflineSequence = protocol.Sequence(m.offlineSequence.Load())
 	}
 	if gateway.Outbox != nil {
 		duration += outgoingindex.EstimateRebuild(held, gateway.Outbox.ListSummaries())

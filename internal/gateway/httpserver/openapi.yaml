@@ -1517,6 +1517,7 @@ components:
             recovery_seconds: {type: integer, description: The estimated time until a gateway with an empty disk pays at its full rate.}
             recovery_source: {type: string, enum: [checkpoint, history]}
             checkpoint_sequence: {type: integer, format: int64, description: "The last block that the checkpoint covers, or 0."}
+            offline_sequence: {type: integer, format: int64, description: "A block that the recovery needs and no replica serves, if there is one. The estimate then counts from its return."}
         problems:
           type: array
           items: {$ref: "#/components/schemas/Problem"}
