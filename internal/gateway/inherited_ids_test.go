@@ -17,9 +17,9 @@ import (
 // startSuccessor starts a gateway of member 2 for which member 0 has left after the latest block. It does not inform
 // the ledger, for which a payment from an account of member 0 that the gateway signs is not_authorized.
 func (c *scriptedCluster) startSuccessor() *caller {
-	read := payment.Result{CreditorMember: 0, LastSequence: uint64(c.chain.GetLastSequence())}
+	lastSequence := c.chain.GetLastSequence()
 	successor := c.startGateway(2)
-	require.NoError(c.t, successor.gateway.returns.Predecessors.AddResult(payment.AppendResult(nil, read)))
+	successor.addPredecessor(lastSequence)
 	successor.waitUntilReady()
 	return successor
 }

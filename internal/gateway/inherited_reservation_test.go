@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
@@ -18,12 +17,7 @@ func TestGatewayReleasesAnInheritedReservation(t *testing.T) {
 	require.WaitUntil(t, time.Minute, "the payment is reserved", func() bool { return payee.getPosition().IncomingReservedCount == 1 })
 	payer.stop()
 	payee.stop()
-	epoch := application.Epoch{Version: int(protocol.MaxVersion), MemberCount: replicaCount, RetiredMembers: []int{0}}
-	for _, key := range cluster.directories[0].Cluster.ToProtocol().ClientKeys {
-		epoch.Keys = append(epoch.Keys, application.Key{Member: int(key.Member)})
-	}
-	cluster.ledger.BeginEpoch(epoch)
-	cluster.ledger.ApplyMotion(application.Context{Time: cluster.chain.GetTime()}, application.Motion{"reassign-accounts", "0", "2"})
+	cluster.reassignAccounts(protocol.MaxVersion)
 
 	successor := cluster.startSuccessor()
 	cluster.waitUntilNoReservationIsLeft(successor)
