@@ -45,6 +45,9 @@ func startGatewayWithClientCA(t *testing.T, cluster *localcluster.Cluster, root 
 type tokenLoad struct {
 	settledCount, refusedCount atomic.Int64
 	senders                    sync.WaitGroup
+	// settledIDs has the ID of each settled payment as a key. unknownIDs has those of 1.00 whose resend got 401, so
+	// that their first attempt may have settled.
+	settledIDs, unknownIDs sync.Map
 }
 
 // startTokenLoad runs until the token gets 401. The token allows at most 1.00, and each ID begins with name.
@@ -60,14 +63,19 @@ func startTokenLoad(ctx context.Context, t *testing.T, name string, configuratio
 		load.senders.Go(func() {
 			for index := 0; ; index++ {
 				amount := int64(100 + index%2)
+				id := fmt.Sprint(name, "-", sender, "-", index)
 				outcome, err := member.Pay(ctx, payment.Transfer{
-					ID: fmt.Sprint(name, "-", sender, "-", index), Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(1, 4).ID,
+					ID: id, Debtor: payment.GenerateAccount(0, 4).ID, Creditor: payment.GenerateAccount(1, 4).ID,
 					Amount: amount, Reference: "private reference",
 				})
 				switch {
+				case amount == 100 && errors.Is(err, paymentclient.ErrOutcomeUnknown) && strings.Contains(err.Error(), api.CodeUnauthorized):
+					load.unknownIDs.Store(id, true)
+					return
 				case api.HasCode(err, api.CodeUnauthorized):
 					return
 				case amount == 100 && outcome.Status == payment.StatusSettled:
+					load.settledIDs.Store(id, true)
 					load.settledCount.Add(1)
 				case amount == 101 && (errors.Is(err, paymentclient.ErrRefused) || errors.Is(err, paymentclient.ErrOutcomeUnknown)) && ctx.Err() == nil:
 					load.refusedCount.Add(1)
@@ -113,11 +121,21 @@ func TestTokenRestrictionsHoldUnderLoad(t *testing.T) {
 	_, err := cluster.WaitForAgreement(newTestContext(t))
 	require.NoError(t, err)
 	rows := parseRows(t, requireSuccess(t, "export", "payments", "--dir", config.GetReplicaPath(cluster.Directory, 0)), paymentHeader)
-	require.Equal(t, int64(len(rows)), loads["direct"].settledCount.Load()+loads["forwarded"].settledCount.Load())
 	tokenNames := readAuditedTokens(t, payer, standby)
+	var settledRowCount int64
 	for _, row := range rows {
-		require.Equal(t, tokenNames[row[3]], strings.Split(row[3], "-")[0])
+		id := row[3]
+		name := strings.Split(id, "-")[0]
+		require.Equal(t, tokenNames[id], name)
+		_, isSettled := loads[name].settledIDs.LoadAndDelete(id)
+		_, isUnknown := loads[name].unknownIDs.LoadAndDelete(id)
+		if isSettled {
+			settledRowCount++
+		} else if !isUnknown {
+			t.Errorf("the payment %s was refused, or is in the export twice", id)
+		}
 	}
+	require.Equal(t, settledRowCount, loads["direct"].settledCount.Load()+loads["forwarded"].settledCount.Load())
 }
 
 // readAuditedTokens returns the token of each payment ID in the audit logs of gateways.
