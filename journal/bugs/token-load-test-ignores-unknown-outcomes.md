@@ -1,7 +1,7 @@
 # The token load test ignored unknown outcomes at the expiry
 
-`go test ./cmd/viewsync -run 'Connection|Token|Flood|Handshake'` failed once beside other load, and its output was lost. On one busy core, only `TestTokenRestrictionsHoldUnderLoad`
-of those tests failed, in 4 of 4 runs. It fails in the same ways at v0.5.0, so the first suspects, the changes for H3202, are not the cause.
+`go test ./cmd/viewsync -run 'Connection|Token|Flood|Handshake'` failed once beside other load, and its output was lost. All of those tests passed on a core shared with 4 busy loops.
+With 12, the likeliest, `TestTokenRestrictionsHoldUnderLoad`, failed in 4 of 4 runs. It fails in the same ways at v0.5.0, so the changes for H3202, which were the first suspects, are not the cause of that.
 
 The test pays until its token expires. If a payment's first attempt times out, or its stream ends because of the expiry, the resend gets 401, and `paymentclient` rightly returns
 `ErrOutcomeUnknown`. The test took that for an error after a stream, and otherwise for a refusal, after which the export had more rows than it had counted.
