@@ -169,6 +169,9 @@ func gatherRepeatedAnswers[T any](
 				completions <- completed
 			}()
 		}
+		if slices.ContainsFunc(candidates, func(current *candidate) bool { return current.hasDeferredHedge }) {
+			reportDownload(ctx)
+		}
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w with %d answers missing; last failure: %w", context.Cause(ctx), missingCount, lastFailure)

@@ -27,6 +27,8 @@ type linkCache struct {
 	pageBytes int
 	// followTime is when the latest read that waits for new blocks began.
 	followTime time.Time
+	// fetches holds those that are running.
+	fetches []*pageFetch
 }
 
 // findPageEnd returns the lowest known block from first on that concerns the participant, or else HeadSequence.

@@ -126,6 +126,8 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 	// senders holds the senders of the latest pages, which may have denied new blocks or ended early on purpose. They are not
 	// asked again until f+1 replicas have sent one, so the faulty ones cannot keep the read from reaching a correct one.
 	var senders []protocol.MemberID
+	// mayShare is false after another reader's fetch without entries, which does not replace this reader's own.
+	mayShare := true
 	for {
 		if entries, next, isCached := r.links.findEntries(first, last); isCached {
 			return entries, next, nil
@@ -135,21 +137,27 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 			pageEnd = r.links.findPageEnd(first)
 		}
 		isFollowing := pageEnd == HeadSequence && last >= HeadSequence
-		if isFollowing {
+		if isFollowing && mayShare {
 			if err := r.links.waitToFollow(ctx); err != nil {
 				return nil, 0, err
 			}
 		}
-		page, err := r.fetchLinkedHistory(ctx, first, pageEnd, senders, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
-		switch {
-		case err != nil:
+		fetch, isNew := r.links.getFetch(first, pageEnd, mayShare)
+		if !isNew {
+			var err error
+			if mayShare, err = fetch.waitForEntries(ctx); err != nil {
+				return nil, 0, fmt.Errorf("wait for the member's payments from block %d: %w", first, err)
+			}
+			continue
+		}
+		mayShare = true
+		page, err := r.links.runFetch(ctx, fetch, func(ctx context.Context) (*receivedHistory, error) {
+			return r.fetchLinkedHistory(ctx, first, pageEnd, senders, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
+		})
+		if err != nil {
 			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
-		case page.Last < first:
-		case page.Next >= first:
-			r.links.addPage(first, &page.LinkedHistory)
-			r.links.addPageEnd(page.Next)
-		default:
-			r.links.addPage(first, &page.LinkedHistory)
+		}
+		if page.Last >= first && page.Next < first {
 			return selectEntries(page.Entries, first, last), min(page.Last, last) + 1, nil
 		}
 		senders = append(slices.Clip(senders), page.sender)

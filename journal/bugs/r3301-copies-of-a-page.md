@@ -9,4 +9,6 @@
 - **Tests.** `TestPageThatArrivesSlowlyIsRarelyRequestedAgain`: 1.5 MB at 10 Mbit/s took 11 copies, and now takes one. `TestReplicaThatSendsEndlessBytesOrNoneDelaysFewReads` bounds the cost of feigned progress.
 - **A regression of the first fix.** An independent check showed that padding counted as progress for every query, even for a digest: three voters of ten made 29 of 40 instant payments expire, and the member's own replica was never demoted.
   Now only pages from other members' replicas defer a hedge, a page that is too small for its time demotes its sender, and the wait for a digest counts against nobody (`TestPaddingOfFaultyReplicasDelaysFewReads`).
+- **The participant's case needed a second fix.** Its script still failed in 3 of 4 runs. A trace showed the stream, the sweep and the index each downloading the same page, and abandoning it at their own timeouts of 4 and 10 s while the replica kept sending.
+  A participant's readers now wait for a running fetch that includes their first block, and a download outlives its caller. The script then took 7 to 13 s in five runs, with 5 to 9 MB in place of 32 to 58 MB (`TestReadersOfAParticipantShareADownloadThatOutlastsTheirTimeouts`).
 - **Cost.** A faulty replica can delay the read of a large page by 2 s in place of 0.4 s. On a thin link, it can also overtake correct senders with a denial, so that they lose their extra time. A page that takes over 2 s is still downloaded twice.
