@@ -42,9 +42,11 @@ func (r *Return) NewTransfer(original *SettledPayment) Transfer {
 	return transfer
 }
 
-// GetBankCodeAccounts marks the accounts of NewTransfer that are bank codes.
+// GetBankCodeAccounts marks the accounts of NewTransfer that the ledger must get as bank codes. A hidden creditor of original
+// stays hidden as the debtor, because an account on the ledger with that IBAN may not be the one that was credited.
 func (r *Return) GetBankCodeAccounts(original *SettledPayment) BankCodeAccounts {
-	return BankCodeAccounts{Debtor: r.Debtor == "" && original.BankCodes.Creditor, Creditor: original.BankCodes.Debtor}
+	isCreditorBankCode := original.BankCodes.Creditor || original.HasHiddenCreditor
+	return BankCodeAccounts{Debtor: r.Debtor == "" && isCreditorBankCode, Creditor: original.BankCodes.Debtor}
 }
 
 // NewVersion2Transfer is NewTransfer for protocol version 2, whose ledger enforces the time limit only if the

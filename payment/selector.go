@@ -22,6 +22,9 @@ type SettledPayment struct {
 	Sealed string
 	// BankCodes marks the accounts of Transfer whose IBANs OpenEnvelope could not read.
 	BankCodes BankCodeAccounts
+	// HasHiddenCreditor, which OpenEnvelope sets, means that the ledger got the creditor as a bank code, and so credited
+	// its settlement account.
+	HasHiddenCreditor bool
 }
 
 // OpenEnvelope completes Transfer if opener has a key of its envelope. An account whose IBAN stays hidden is its bank code.
@@ -31,7 +34,11 @@ func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 	}
 	var instruction Instruction
 	data := []byte(p.Sealed)
-	if err := cmp.Or(instruction.Decode(data), opener.OpenEnvelope(data, &instruction)); err != nil {
+	if err := instruction.Decode(data); err != nil {
+		return err
+	}
+	p.HasHiddenCreditor = instruction.Envelope.HidesCreditor
+	if err := opener.OpenEnvelope(data, &instruction); err != nil {
 		return err
 	}
 	p.Transfer = instruction.CopyTransfer()

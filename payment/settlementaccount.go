@@ -55,7 +55,7 @@ func cutBankCode(data []byte) (code []byte, size int) {
 	return code, 2 + len(code)
 }
 
-// BankCodeAccounts marks each account of a transfer that is the bank code of an unknown IBAN, and no account's ID.
+// BankCodeAccounts marks each account of a transfer that stands for the settlement account of a bank code, and is no account's ID.
 type BankCodeAccounts struct {
 	Debtor, Creditor bool
 }

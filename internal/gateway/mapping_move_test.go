@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -48,4 +50,39 @@ func TestCustomerWithTheChecksumOfTheSettlementAccountStaysPrivate(t *testing.T)
 	callEndpoint[api.Outcome](payer, http.MethodPost, "/v1/liquidity", funding, http.StatusOK)
 	require.Equal(t, bank.getBalance(settlementAccount), "2.00")
 	require.Equal(t, cluster.startGateway(2).listPayments()[0].Creditor, germanBankCode)
+}
+
+// A gateway of v0.5.0 hides every IBAN under a mapped code, so its payment to the replaced account credits the current one.
+func TestReturnDebitsTheAccountThatReceivedAPaymentToAHiddenSettlementIBAN(t *testing.T) {
+	for _, owner := range []int{1, 2} {
+		t.Run(fmt.Sprint("member ", owner), func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			bank := cluster.startBankWithSettlementIBAN(germanIBAN)
+			payee := bank
+			if owner != 1 {
+				cluster.assignBankCode(germanBankCode, fmt.Sprint(owner))
+				payee = cluster.startGateway(owner)
+			}
+			payee.setSettlementAccount(germanBankCode, getAccountID(owner))
+			payer := cluster.startPayer()
+			payer.requireSettled(api.Payment{ID: "public", Debtor: getAccountID(0), Creditor: germanIBAN, Amount: "5"})
+			encoded, err := payment.AppendTransfer(nil, payment.Transfer{ID: "hidden", Debtor: getAccountID(0), Creditor: germanIBAN, Amount: 100})
+			require.NoError(t, err)
+			var hidden payment.Instruction
+			require.NoError(t, hidden.Decode(encoded))
+			hidden.HideAccounts(false, true)
+			sealed, err := payer.gateway.keyring.AppendSealed(nil, &hidden.Fields, protocol.MemberID(owner))
+			require.NoError(t, err)
+			payer.stop()
+			cluster.executeEncodedAsEarlierGateway(0, sealed)
+			require.Equal(t, payee.getBalance(getAccountID(owner)), "10000001.00")
+
+			returned := newReturn("r", "1", api.Original{ID: "hidden"})
+			payee.requireOutcomes("settled", returned)
+			payee.requireOutcomes("repeated", returned)
+			require.Equal(t, bank.getBalance(germanIBAN)+" "+payee.getBalance(getAccountID(owner)), "5.00 10000000.00")
+			bank.requireOutcomes("settled", newReturn("r2", "5", api.Original{ID: "public"}))
+			require.Equal(t, bank.getBalance(germanIBAN), "0.00")
+		})
+	}
 }

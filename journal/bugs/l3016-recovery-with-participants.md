@@ -8,3 +8,5 @@
 - **Rejected.** Participants in the new cluster's genesis would need no holding account, but such a cluster can never admit a replica. Modes and mappings in the genesis file would need a new format, and participants could not use it.
 - **Test.** `TestNewClusterKeepsParticipantsSettingsAndReservedMoney` follows the runbook's steps on real processes, with the program as the manual prints it.
 - **Cost.** One member holds the participants' money between two steps, and the firms must agree not to pay until the last step.
+- **Moved codes.** An independent check showed that steps 7 and 8 failed after a bank code or a mapping had moved, and that a rejected payout stayed in the holding account unnoticed. The runbook repeated only the last owner of each code,
+  although an account or a mapping may be that of an earlier one. It now votes a code to the member that needs it and back, and checks the holding account. [W3013](w3013-mapping-cannot-move.md) has the moved mapping and its tests.

@@ -19,8 +19,21 @@ The gateway now names that account in public, which needs the [exact digests](x3
 | Drop the oldest replaced account in place of refusing the 33rd move | A return would debit another account without notice |
 | Count the moves of a code across its owners | The previous owner could use them up before the vote |
 
+## What the first fix broke
+
+An independent check of version 6 found both of these.
+
+**A return debited the replaced account, which had not received the payment.** A payer's gateway of v0.5.0 hides that IBAN, so its payment credits the current settlement account. The payee's gateway classified the IBAN again,
+and named it in public. After a change of the code's owner, the return was `not_authorized`. A return now hides its debtor whenever the original hid its creditor, unless the caller names the debtor.
+The creditor of a return is still classified again: a hidden debtor is more often from before the move, when that account did pay. Test: `TestReturnDebitsTheAccountThatReceivedAPaymentToAHiddenSettlementIBAN`.
+
+**A cluster formed from an export could not repeat a moved mapping.** The export brings the replaced account under a code that is not mapped. If that account is closed, version 6 now admits the first mapping.
+Otherwise `export settings` lists it before the current one, and the members repeat the move. Admitting any single account was rejected, because a code's new owner could then divert the payments that
+gateways of v0.5.0 make to another member's individual account. Tests: `TestOnlyAccountUnderACodeAllowsItsFirstMappingOnceItIsClosed` and `TestListedSettingsRepeatAMoveFromAnIBANUnderTheCode`.
+
 ## What remains
 
+- After a move, a payment of a gateway of v0.5.0 to the replaced IBAN reaches the current settlement account, also at another member. The ledger sees only the bank code.
 - A payment that is reserved before a move and accepted after it has a position after the move. It now settles on the new account if that is the payee's, since a list of such
   payments could take 65,536 entries for each move. If the code has changed its owner, it stays with its payee, whose return is `not_authorized` unless it names the debtor.
 - Moves under version 5 are not known to the ledger, and a cluster that mapped over 40,000 codes under it still lists only the first.

@@ -77,7 +77,7 @@ type Row struct {
 	returnTerms  *returnTerms
 	// inherited, unless it is nil, is the opened record of a predecessor that has used up an identifier of the row.
 	inherited *outgoingindex.Record
-	// bankCodes marks the accounts of a return whose IBANs the gateway could not read in its original.
+	// bankCodes is payment.Return.GetBankCodeAccounts of a return.
 	bankCodes payment.BankCodeAccounts
 	// NumberRows sets number, which counts from 1, and hasSuccessor.
 	number       int32

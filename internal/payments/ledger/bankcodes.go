@@ -30,7 +30,7 @@ type bankCodeUse struct {
 	FirstAccount uint32
 	// HasSeveralOwners is set once an account has had another owner than FirstAccount.
 	HasSeveralOwners bool
-	// SettlementAccount is valid if IsMapped is set. At most one account, its first settlement account, is then under the code.
+	// SettlementAccount is valid if IsMapped is set. At most one account, its first settlement account or a closed one, is then under the code.
 	IsMapped          bool
 	SettlementAccount uint32
 }

@@ -14,7 +14,8 @@ type MemberSetting struct {
 	Mode                        payment.AcceptanceMode
 }
 
-// ListMemberSettings returns each acceptance mode other than the default, and then each settlement account.
+// ListMemberSettings returns each acceptance mode other than the default, and then each settlement account. A replaced one
+// that is under its code precedes the current one unless it is closed, since a new cluster accepts no other first mapping.
 func (ledger *Ledger) ListMemberSettings() (settings []MemberSetting) {
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
@@ -27,13 +28,21 @@ func (ledger *Ledger) ListMemberSettings() (settings []MemberSetting) {
 		}
 	}
 	for _, use := range ledger.state.bankCodes.listUses() {
-		if use.IsMapped {
-			settings = append(settings, MemberSetting{
-				Member:            ledger.getAccountOwner(use.SettlementAccount),
-				BankCode:          string(bytes.TrimRight(use.Code[:], "\x00")),
-				SettlementAccount: string(ledger.table.records.getRecord(int(use.SettlementAccount)).getID()),
-			})
+		if !use.IsMapped {
+			continue
 		}
+		if use.AccountCount > 0 && use.FirstAccount != use.SettlementAccount && !ledger.state.hasOnlyClosedAccount(use) {
+			settings = append(settings, ledger.describeMapping(use.Code, use.FirstAccount))
+		}
+		settings = append(settings, ledger.describeMapping(use.Code, use.SettlementAccount))
 	}
 	return settings
+}
+
+func (ledger *Ledger) describeMapping(code paddedBankCode, account uint32) MemberSetting {
+	return MemberSetting{
+		Member:            ledger.getAccountOwner(account),
+		BankCode:          string(bytes.TrimRight(code[:], "\x00")),
+		SettlementAccount: string(ledger.table.records.getRecord(int(account)).getID()),
+	}
 }

@@ -20,8 +20,9 @@ func (ledger *Ledger) setSettlementAccount(member int, position payment.Position
 	}
 	account, result := ledger.readAccount(member, accountID)
 	hasOtherAccount := use.AccountCount > 1 || use.AccountCount == 1 && int(use.FirstAccount) != account
-	// The one account under a mapped code has been its settlement account.
-	mayMove := use.IsMapped && s.version >= versionMappingMoves
+	// The one account under a mapped code has been its settlement account. So may a closed one have been, in the cluster
+	// from whose export this one was formed.
+	mayMove := s.version >= versionMappingMoves && (use.IsMapped || s.hasOnlyClosedAccount(use))
 	switch {
 	case result.Reason != payment.ReasonNone:
 		return result.Reason
@@ -41,6 +42,11 @@ func (ledger *Ledger) setSettlementAccount(member int, position payment.Position
 		s.bankCodes.setUse(use)
 	}
 	return result.Reason
+}
+
+// hasOnlyClosedAccount reports whether exactly one account is under the code of use, and is closed.
+func (s *state) hasOnlyClosedAccount(use bankCodeUse) bool {
+	return use.AccountCount == 1 && s.statuses.getStatus(int(use.FirstAccount)) == payment.AccountClosed
 }
 
 // admitMove keeps the settlement account of use, which member replaces at position. The moves of a previous owner do not

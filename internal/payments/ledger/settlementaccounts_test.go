@@ -169,3 +169,35 @@ func BenchmarkDescendingMappings(b *testing.B) {
 		(&harness{ledger: ledger}).mapBankCodes(0, codeCount, codeCount)
 	}
 }
+
+func TestOnlyAccountUnderACodeAllowsItsFirstMappingOnceItIsClosed(t *testing.T) {
+	h, payer, bank := newMappingHarness(t)
+	const crowdedBankCode = "DE11111111"
+	h.applyMotion("bank-code " + crowdedBankCode + " 1")
+	for _, iban := range []string{germanIBAN, payment.NewIBAN("DE", "111111110000000001"), payment.NewIBAN("DE", "111111110000000002")} {
+		bank.requireReason(encodeOpen(iban), payment.ReasonNone)
+		bank.requireReason(requireValue(payment.AppendSetStatus(nil, iban, payment.AccountClosed)), payment.ReasonNone)
+	}
+	bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonBankCodeInUse)
+	h.beginVersion6()
+	bank.requireReason(encodeMapping(crowdedBankCode, "first"), payment.ReasonBankCodeInUse)
+	bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonNone)
+	payer.requireReason(encodeHiddenTransfer(payment.Transfer{Creditor: customerIBAN}, 0, 1), payment.ReasonNone)
+	payer.requireReason(encodePayment(payment.Transfer{Creditor: germanIBAN}), payment.ReasonAccountClosed)
+}
+
+func TestListedSettingsRepeatAMoveFromAnIBANUnderTheCode(t *testing.T) {
+	h, _, bank := newMappingHarness(t)
+	h.beginVersion6()
+	first := MemberSetting{Member: 1, BankCode: germanBankCode, SettlementAccount: germanIBAN}
+	second := MemberSetting{Member: 2, BankCode: germanBankCode, SettlementAccount: getGeneratedID(2)}
+	bank.requireReason(encodeOpen(germanIBAN), payment.ReasonNone)
+	bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonBankCodeInUse)
+	bank.requireReason(encodeMapping(germanBankCode, germanIBAN), payment.ReasonNone)
+	require.DeepEqual(t, h.ledger.ListMemberSettings(), []MemberSetting{first})
+	h.applyMotion("bank-code " + germanBankCode + " 2")
+	h.openSession(4, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
+	require.DeepEqual(t, h.ledger.ListMemberSettings(), []MemberSetting{first, second})
+	bank.requireReason(requireValue(payment.AppendSetStatus(nil, germanIBAN, payment.AccountClosed)), payment.ReasonNone)
+	require.DeepEqual(t, h.ledger.ListMemberSettings(), []MemberSetting{second})
+}

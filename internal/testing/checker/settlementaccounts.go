@@ -93,6 +93,9 @@ func (l *sequentialLedger) setSettlementAccount(call *ledgerCall, data []byte) p
 	account, reason := l.findAccount(call.committee.Version, accountID, member)
 	hasVersion6 := call.committee.Version >= protocol.Version6
 	_, isMapped := l.acceptance.settlementAccounts[string(code)]
+	accounts := l.listAccountsUnder(string(code))
+	hasOnlyClosedAccount := len(accounts) == 1 && l.statuses[accounts[0]] == payment.AccountClosed
+	hasOtherAccount := slices.ContainsFunc(accounts, func(index int) bool { return index != account.index })
 	switch {
 	case !l.mayMapBankCode(member, code):
 		return payment.ReasonBankCodeNotOwned
@@ -102,7 +105,7 @@ func (l *sequentialLedger) setSettlementAccount(call *ledgerCall, data []byte) p
 		return payment.ReasonNotAuthorized
 	case l.statuses[account.index] == payment.AccountClosed:
 		return payment.ReasonAccountClosed
-	case (!hasVersion6 || !isMapped) && l.hasOtherAccount(string(code), account):
+	case (!hasVersion6 || !isMapped && !hasOnlyClosedAccount) && hasOtherAccount:
 		return payment.ReasonBankCodeInUse
 	case hasVersion6:
 		reason = l.admitMapping(call, string(code), account)
@@ -120,18 +123,20 @@ func (l *sequentialLedger) mayMapBankCode(member int, code []byte) bool {
 	return l.mayUseBankCode(member, string(code)) && (!isUnassigned || !isMappedByAnother)
 }
 
-// hasOtherAccount reads every account, whereas the product's ledger counts them.
-func (l *sequentialLedger) hasOtherAccount(code string, excluded ledgerAccount) bool {
+// listAccountsUnder returns the indexes of the accounts under code. It reads every account, whereas the product's ledger counts them.
+func (l *sequentialLedger) listAccountsUnder(code string) (indexes []int) {
 	hasCode := func(id string) bool { return payment.IsValidIBAN(id) && payment.GetBankCode(id) == code }
 	for index := range l.generatedCount {
-		if index != excluded.index && hasCode(string(l.generator.AppendID(nil, index))) {
-			return true
+		if hasCode(string(l.generator.AppendID(nil, index))) {
+			indexes = append(indexes, index)
 		}
 	}
 	for id, accounts := range l.opened {
-		if hasCode(id) && slices.ContainsFunc(accounts, func(account ledgerAccount) bool { return account.index != excluded.index }) {
-			return true
+		for _, account := range accounts {
+			if hasCode(id) {
+				indexes = append(indexes, account.index)
+			}
 		}
 	}
-	return false
+	return indexes
 }
