@@ -19,7 +19,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 
 Version 5 added encodings, so replicas refuse the gateways of v0.4.0 under it. The last voter or a vote chooses the moment of an activation, and up to 14,000 participants have no say in it.
 Version 6 therefore adds no instruction, reason or field of a result. Each rule uses an answer that a gateway of v0.5.0 already handles: an undated record of a dated transfer as for a return of version 2,
-`wrong_envelope_key` as for a participant's rotation, and the cutoff of read payer. The one new query is never sent by such a gateway. Only snapshots, which no gateway reads, gain three lists and a key.
+`wrong_envelope_key` as for a participant's rotation, and the cutoff of read payer, whose result has the common cutoff in a field that such a gateway ignores there. The one new query is never sent by such a gateway. Only snapshots, which no gateway reads, gain three lists and a key.
 
 Two differences remain at such a gateway. It takes a replaced settlement account that is an IBAN under its code for a customer, and it reports `account_limit` of a mapping as `unknown_account`.
 

@@ -119,7 +119,8 @@ func AppendClaim(buffer []byte, generation uint64, announcement []byte) []byte {
 }
 
 // AppendReadPayer appends an instruction that reads the signing member's Result.Generation, PayingKey,
-// IsPayingSession, ClaimSequence, PaymentCount, LastSequence, Today and Cutoff.
+// IsPayingSession, ClaimSequence, PaymentCount, LastSequence, Today and Cutoff. While a reservation retains a partition of
+// the member from before the ledger's cutoff, Cutoff is the day of that partition, and Partition is the ledger's cutoff.
 func AppendReadPayer(buffer []byte) []byte { return append(buffer, byte(KindReadPayer)) }
 
 // AppendReadKey appends an instruction that reads Result.LastSequence of one of the signing

@@ -13,3 +13,6 @@ The cost is that of any undated record: its ID is never free again, and a rebuil
 Cancellations from before version 6 still expire. So does the record of a lookup's 404, because one that never expired would let any reader grow the outbox without bound.
 
 Tests: `TestCancelledIDStaysUsedAfterTheWindow`, `TestRefusedCancellationStopsACopyWhoseDateIsBeyondTheWindow` and `TestCancellationIsUndatedAndExpiryIsDated`.
+
+An independent check suspected that the fix missed fundings, and a test confirmed it: the ledger's list of fundings kept the cancellation dated, so after the window the next settlement agent settled its ID.
+That list now follows the same rule (`TestNextAgentCannotSettleACancelledFundingAfterTheWindow`). The entry stays dated if the agent's filter of undated IDs is full, because a saturated filter would stop every later agent.

@@ -10,3 +10,5 @@
   Without a predecessor, no cost was measurable: four replicas with their gateways took 16.1 to 17.8 s of CPU time for 200,000 payments before, and 16.4 to 17.5 s after (three alternating runs each, on a busy machine).
 - **Wrong guess.** The poll for predecessors seemed to start the index early. It ran only in a cluster that had retired a replica, so never after the removal of a participant.
 - **Tests.** `TestParticipantMovesToAReplicaWithoutPayingTwice`, and those of `internal/gateway/inherited_ids_test.go`.
+- **A false warning.** An independent check showed that the new claim after a reassignment made the successor's only gateway report `gateway_contention` for 10 s. The gateway took every end of its session for another gateway's claim.
+  It now reports contention only if the claim that it replaces is not its own (`TestClaimAfterAReassignmentIsNoContention`). A gateway of v0.5.0 still reports it.

@@ -19,3 +19,16 @@ The cost is one more day in the outbox of a member that has such a payment, whos
 Accepting the day before for any accepted payment was simpler, but makes a `TxId` that a bank reuses daily ambiguous. This fix needs no protocol version.
 
 Tests: `TestAcceptedPaymentIsHeldForTheWindowAfterItsDecision`, `TestReturnMayNameTheDayOfTheReservation` and `TestPartitionIsRetainedForTheWindowAfterADecision`.
+
+## What the retention broke
+
+An independent check of version 6 found both of these.
+
+**A strict stream executed lines after `expired_date`.** The gateway took the member's cutoff for the ledger's, and so took a date for safe that the next close expired. `mayHaveExpired` had the same mistake,
+as had the refusals of expired dates and the searches among a predecessor's payments. While the two cutoffs differ, read payer now also returns the ledger's, in the existing field `Partition`, which a gateway of v0.5.0
+ignores there. Only the outbox, its proof and the floor of fencing tokens follow the member's. A second ordered read was rejected, since it may execute in another block, and the poll would not see it.
+Tests: `TestStrictPaymentStreamStopsAtAnExpiredDateBesideARetainedPartition` and `TestRecordOfTheLedgersCutoffMayHaveExpiredBesideARetainedPartition`.
+
+**A lost outbox was not rebuilt with only the duplicate window online.** This is not fixed. The accepted payment is within its window, but its ID is only in the block of its reservation, and the partition's digest
+proves the day only as a whole. Paying without that partition would bring this bug back after a lost disk. The manual now says to keep the day before the window online too.
+`TestOutboxWithARetainedPartitionIsRebuiltFromTheDuplicateWindow` expects the failure with the window alone, and requires the rebuild with that day.

@@ -69,7 +69,7 @@ func (t *Term) sealOperations(operations []*operation) error {
 func (o *operation) refuseMistypedIBAN(current *calendar) {
 	o.reason = payment.ReasonUnknownAccount
 	// An earlier release may have paid it before its identifier expired.
-	if o.hasExpired(current.floor.Cutoff) {
+	if o.hasExpired(current.cutoff) {
 		o.reason = payment.ReasonExpiredDate
 		o.isPermanent = true
 	}

@@ -19,7 +19,7 @@ type FencingToken struct {
 var ForeignToken = FencingToken{IsPresent: true, Sequence: ^protocol.Sequence(0)}
 
 // Floor bounds the negative responses that have no record: those of gateways of v0.4.0, and those whose records have
-// expired. None of them is later than block Sequence while the ledger's cutoff is Cutoff, so a lower token is stale.
+// expired. None of them is later than block Sequence while read payer returns Cutoff, so a lower token is stale.
 type Floor struct {
 	Sequence protocol.Sequence
 	Cutoff   payment.Date

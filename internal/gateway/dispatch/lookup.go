@@ -76,7 +76,7 @@ func (t *Term) getMaxExpiringDate(delay time.Duration) payment.Date {
 	// A change of the time zone's offset shortens a business day.
 	minDayLength := max(t.config.DayLength*5/6, 1)
 	elapsedDays := int64((time.Since(current.readTime) + delay) / minDayLength)
-	return payment.Date(min(int64(current.floor.Cutoff)+elapsedDays, int64(payment.CurrentDay)))
+	return payment.Date(min(int64(current.cutoff)+elapsedDays, int64(payment.CurrentDay)))
 }
 
 // Lookup is Peek for one subject. If isFencing is set, no earlier request executes a payment that it reports absent.

@@ -119,7 +119,7 @@ func (o *operation) applyHistory(history *rowHistory, current *calendar) {
 		o.isRefusedByPin = true
 	}
 	// The transfer may have executed before its identifier expired, so it must not be reported as rejected.
-	if o.reason != payment.ReasonNone && o.hasExpired(current.floor.Cutoff) {
+	if o.reason != payment.ReasonNone && o.hasExpired(current.cutoff) {
 		o.reason = payment.ReasonExpiredDate
 	}
 	o.isPermanent = o.isPermanent || o.reason == payment.ReasonExpiredDate

@@ -50,8 +50,9 @@ type Config struct {
 
 // calendar is the result of an ordered read. It is immutable.
 type calendar struct {
-	today payment.Date
-	// floor.Cutoff is the ledger's cutoff.
+	// today and cutoff bound the dates that the ledger accepts.
+	today, cutoff payment.Date
+	// floor.Cutoff is the first day of the member's partitions. It is before cutoff while a reservation retains one.
 	floor    Floor
 	readTime time.Time
 }
@@ -103,8 +104,11 @@ func (t *Term) Start(state *reconcile.State, floor Floor) {
 
 // newCalendar applies read, the result of payment.AppendReadPayer in block sequence, to floor.
 func newCalendar(floor Floor, read *payment.Result, sequence protocol.Sequence) *calendar {
-	return &calendar{today: read.Today, floor: floor.Advance(read.Cutoff, sequence), readTime: time.Now()}
+	return &calendar{today: read.Today, cutoff: GetLedgerCutoff(read), floor: floor.Advance(read.Cutoff, sequence), readTime: time.Now()}
 }
+
+// GetLedgerCutoff returns the earliest date that the ledger accepts, given the result of payment.AppendReadPayer.
+func GetLedgerCutoff(read *payment.Result) payment.Date { return max(read.Cutoff, read.Partition) }
 
 // End fails the term's requests with ErrTermEnded. cause may be nil.
 func (t *Term) End(cause error) { t.end(cause) }
@@ -128,7 +132,7 @@ func (t *Term) GetLatestSequence() protocol.Sequence {
 }
 
 // GetCutoff returns the ledger's cutoff as of the term's latest ordered read.
-func (t *Term) GetCutoff() payment.Date { return t.calendar.Load().floor.Cutoff }
+func (t *Term) GetCutoff() payment.Date { return t.calendar.Load().cutoff }
 
 // GetUnresolvedCount returns the number of accepted instructions that have no outcome yet.
 func (t *Term) GetUnresolvedCount() int { return t.queue.getUnresolvedCount() }

@@ -92,7 +92,7 @@ func (e *Elector) pollLedger(ctx context.Context) {
 
 func (e *Elector) isNewer(hint *payment.Result) bool {
 	if own, isPaying := e.payer.(*ownTerm); isPaying {
-		return hint.Generation > own.GetGeneration() || hint.Cutoff > own.GetCutoff()
+		return hint.Generation > own.GetGeneration() || dispatch.GetLedgerCutoff(hint) > own.GetCutoff()
 	}
 	return hint.LastSequence > e.reconciled.LastSequence || hint.PaymentCount > 0 && hint.Cutoff > e.reconciled.Cutoff
 }
@@ -107,6 +107,8 @@ type candidate struct {
 	stopProbes context.CancelFunc
 	// supersededTime is when another gateway last ended a term of this one, unless a peer has answered since.
 	supersededTime time.Time
+	// ownGeneration is that of the last claim of this gateway's latest term.
+	ownGeneration uint64
 }
 
 func (c *candidate) handleFailure(err error) {
@@ -302,7 +304,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	if err != nil || !state.Payer.IsPayingSession {
 		return err
 	}
-	c.recordClaim()
+	c.recordClaim(previous.Payer.Generation)
 	if err := c.reconcileOutbox(ctx, state); err != nil {
 		return err
 	}
@@ -316,6 +318,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	}
 	c.config.Logger.Info("gateway is paying", "generation", state.Payer.Generation)
 	own.Start(state, floor)
+	defer func() { c.ownGeneration = own.GetGeneration() }()
 	c.goroutines.Go(func() { c.keepClaimReadable(own, *state, sealed) })
 	c.goroutines.Go(func() { c.keepRevocationsRecorded(own) })
 	c.goroutines.Go(func() { c.endTermIfDisconnected(own) })
@@ -324,11 +327,13 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 	return own.Run(session, c.changes)
 }
 
-func (c *candidate) recordClaim() {
+// recordClaim follows a claim that has replaced previousGeneration. If that is the gateway's own, the ledger has stopped
+// the session, as after a reassignment, and no other gateway has claimed it.
+func (c *candidate) recordClaim(previousGeneration uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.diagnosis.claimCount++
-	if time.Since(c.supersededTime) < contentionPeriod {
+	if previousGeneration != c.ownGeneration && time.Since(c.supersededTime) < contentionPeriod {
 		c.diagnosis.contentionTime = time.Now()
 		c.diagnosis.contention = fmt.Errorf("two gateways of the member take the paying session from each other; check gateway.advertise_address: %w",
 			context.Cause(c.peer.lifetime))

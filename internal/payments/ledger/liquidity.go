@@ -34,7 +34,8 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 		return
 	}
 	record.Execution = payment.Execution{Sequence: request.Sequence, Index: uint32(request.Index + index), Time: request.Time.UnixNano()}
-	if transfer.Date != 0 {
+	// A full filter admits only dated transfers, and their cancellations must not saturate it.
+	if s.isRecordDated(transfer) || transfer.Date != 0 && s.liquidity.isUndatedFilterFull(record.Agent) {
 		record.Partition = s.calendar.Today
 	}
 	s.liquidity.addRecord(record)

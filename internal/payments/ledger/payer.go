@@ -99,10 +99,14 @@ func (p *payer) findPartition(date payment.Date) int {
 
 func (s *state) readPayer(caller *application.Context, session uint64) payment.Result {
 	p := &s.payers[caller.Member]
-	return payment.Result{
+	result := payment.Result{
 		Today: s.calendar.Today, Cutoff: p.getRetentionCutoff(s.calendar.Cutoff), PaymentCount: p.PaymentCount, LastSequence: p.LastSequence,
 		Generation: p.Generation, ClaimSequence: p.ClaimSequence, PayingKey: p.Key, IsPayingSession: p.isHeldBy(caller.Key, session),
 	}
+	if result.Cutoff < s.calendar.Cutoff {
+		result.Partition = s.calendar.Cutoff
+	}
+	return result
 }
 
 func (s *state) readKey(member, key int) payment.Result {

@@ -90,6 +90,8 @@ func TestPartitionIsRetainedForTheWindowAfterADecision(t *testing.T) {
 	h.payee.requireVerdict(h.reserveBeforeTheClose(), payment.VerdictAccept, payment.ReasonNone)
 	h.advanceDays(2)
 	require.Equal(t, h.payer.execute(payment.AppendReadPayer(nil)).Cutoff, firstDay)
+	require.Equal(t, h.payer.execute(payment.AppendReadPayer(nil)).Partition, firstDay+1)
+	require.Equal(t, h.payee.execute(payment.AppendReadPayer(nil)).Partition, 0)
 	require.Equal(t, h.payer.execute(payment.AppendReadPartition(nil, 1)).Partition, firstDay)
 	require.Equal(t, h.payee.execute(payment.AppendReadPayer(nil)).Cutoff, firstDay+1)
 	h.payer.requireReason(encodePayment(payment.Transfer{Date: firstDay}), payment.ReasonExpiredDate)
@@ -209,4 +211,21 @@ func TestReleaseAtAnEpochChangeIsListedAsAChangeOfThatBlock(t *testing.T) {
 	captured := h.ledger.Capture()
 	defer captured.Release()
 	require.Equal(t, fmt.Sprint(captured.(*snapshot).ListChangedWords(getBalanceChunkIndex(0), h.epoch.BaseSequence-1)), "[0]")
+}
+
+func TestNextAgentCannotSettleACancelledFundingAfterTheWindow(t *testing.T) {
+	for version, expected := range map[int]payment.Reason{5: payment.ReasonNone, 6: payment.ReasonDuplicateID} {
+		h := newHarness(t, Rules{DuplicateWindowDays: 1}).beginVersion2().beginVersion5()
+		if version == 6 {
+			h.beginVersion6()
+		}
+		predecessor, successor := h.openSession(0, 1).claimFence(), h.openSession(2, 1).claimFence()
+		h.applyMotion("settlement-agent 0")
+		predecessor.requireReason(encodeCancellation(h.encodeFunding("cancelled", "", firstDay), 6), payment.ReasonCancelled)
+		predecessor.requireReason(h.encodeFunding("settled", "", firstDay), payment.ReasonNone)
+		h.applyMotion("settlement-agent 1")
+		h.advanceDays(2)
+		successor.requireReason(h.encodeFunding("settled", "", firstDay+2), payment.ReasonNone)
+		successor.requireReason(h.encodeFunding("cancelled", "", firstDay+2), expected)
+	}
 }

@@ -14,6 +14,8 @@ type settledLiquidity struct {
 	day       payment.Date
 	result    payment.Result
 	execution payment.Execution
+	// isDated means that it expires with the duplicate window.
+	isDated bool
 }
 
 func (l *sequentialLedger) applyAndRecordLiquidity(call *ledgerCall) payment.Result {
@@ -23,7 +25,8 @@ func (l *sequentialLedger) applyAndRecordLiquidity(call *ledgerCall) payment.Res
 	}
 	if result.Reason == payment.ReasonNone || call.committee.Version >= protocol.Version4 && l.getPayer(call.getMember()).isPayingSession(call) {
 		execution := payment.Execution{Sequence: call.sequence, Index: uint32(call.index), Time: call.time.ToTime().UnixNano()}
-		l.liquidityByAgent[l.agent] = append(l.liquidityByAgent[l.agent], settledLiquidity{l.instruction.CopyTransfer(), l.today, result, execution})
+		isDated := l.instruction.Date != 0 && !l.isUndatedCancellation(call)
+		l.liquidityByAgent[l.agent] = append(l.liquidityByAgent[l.agent], settledLiquidity{l.instruction.CopyTransfer(), l.today, result, execution, isDated})
 		l.liquidityCutoff = l.cutoff
 	}
 	return result
@@ -45,7 +48,7 @@ func (l *sequentialLedger) findLiquidityDuplicate(call *ledgerCall, isAgent bool
 			})
 			switch {
 			case isReplaced:
-			case earlier.transfer.Date != 0 && earlier.day < l.cutoff:
+			case earlier.isDated && earlier.day < l.cutoff:
 			case earlier.transfer == transfer:
 				if hasVersion4 {
 					earlier.result.Today = earlier.day

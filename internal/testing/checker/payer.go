@@ -112,10 +112,14 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 	if call.committee.Version >= protocol.Version4 && l.instruction.IsVersion2Return() {
 		date = 0
 	}
-	if call.committee.Version >= protocol.Version6 && l.instruction.IsCancellation && !l.instruction.IsExpiry {
+	if l.isUndatedCancellation(call) {
 		date = 0
 	}
 	return l.addRecord(call, data, date, result)
+}
+
+func (l *sequentialLedger) isUndatedCancellation(call *ledgerCall) bool {
+	return call.committee.Version >= protocol.Version6 && l.instruction.IsCancellation && !l.instruction.IsExpiry
 }
 
 // addRecord completes the result of data, which has date or none, and adds both to the signer's records.
@@ -194,6 +198,9 @@ func (l *sequentialLedger) describePayer(payer *ledgerPayer, call *ledgerCall) p
 	result := payment.Result{
 		Today: l.today, Cutoff: l.getRetentionCutoff(payer), LastSequence: payer.lastSequence,
 		Generation: uint64(len(payer.claims)), IsPayingSession: payer.isPayingSession(call),
+	}
+	if result.Cutoff != l.cutoff {
+		result.Partition = l.cutoff
 	}
 	for _, count := range payer.recordCounts {
 		result.PaymentCount += count
