@@ -3,10 +3,13 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/envelope"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -91,4 +94,57 @@ func TestCancellationOfAPaymentWithAMistypedIBANReportsThatItIsUnpaid(t *testing
 		require.Equal(t, outcome.Status+" "+outcome.Reason, "rejected unknown_account")
 	}
 	require.Equal(t, cluster.hasReceived(mistyped.Creditor), false)
+}
+
+// openAccountAsEarlierGateway opens an account without the checks of a gateway.
+func (c *scriptedCluster) openAccountAsEarlierGateway(member int, accountID string) {
+	instruction, err := payment.AppendOpenAccount(nil, accountID)
+	require.NoError(c.t, err)
+	c.executeEncodedAsEarlierGateway(member, instruction)
+}
+
+func TestAccountWhoseIDResemblesAnIBANStaysUsableUnderAMappedCode(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version5, protocol.Version6} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			cluster := newScriptedClusterOfVersion(t, version)
+			cluster.assignBankCode(germanBankCode, "1")
+			payer, owner := cluster.startPayer(), cluster.startGateway(1)
+			earlyID, lateID, mistypedID := germanIBAN+"-FEE", "IBAN"+germanIBAN, germanIBAN+"-FEF"
+			newCredit := func(accountID string) api.Payment {
+				return api.Payment{ID: "credit-" + accountID[len(accountID)-3:], Debtor: getAccountID(0), Creditor: accountID, Amount: "5", ExpectedCreditorMember: new(protocol.MemberID(1))}
+			}
+			owner.waitUntilReady()
+			callEndpoint[api.Account](owner, http.MethodPost, "/v1/accounts", api.AccountRequest{Account: earlyID}, http.StatusCreated)
+			owner.setSettlementAccount(germanBankCode, getAccountID(1))
+			payer.requireOutcomes("settled unknown_account", newCredit(earlyID), newCredit(lateID))
+			// Nothing denies that the account will be opened.
+			payer.requireUncertainCancellation(newCredit(lateID))
+			cluster.openAccountAsEarlierGateway(1, lateID)
+			payer.requireOutcomes("unknown_account settled", newCredit(mistypedID), newCredit(lateID))
+			for _, id := range []string{earlyID, lateID} {
+				owner.requireSettled(api.Payment{ID: "debit-" + id, Debtor: id, Creditor: getAccountID(0), Amount: "1"})
+				owner.requireSettled(api.Payment{ID: "return-" + id, Amount: "1", Purpose: "return", Original: &api.Original{ID: newCredit(id).ID}})
+				require.Equal(t, callEndpoint[api.Account](owner, http.MethodGet, api.GetAccountPath(id), nil, http.StatusOK).Balance, "3.00")
+			}
+			owner.requireError(http.MethodGet, api.GetAccountPath(mistypedID), nil, http.StatusNotFound, "unknown_account", "")
+			require.Equal(t, cluster.hasReceived(mistypedID), false)
+		})
+	}
+}
+
+func (c *caller) requireUncertainCancellation(cancelled api.Payment) {
+	c.t.Helper()
+	outcome := callEndpoint[api.Outcome](c, http.MethodPost, "/v1/cancellations", cancelled, http.StatusConflict)
+	require.Equal(c.t, outcome.Status+" "+outcome.Reason, "unknown unknown_account")
+}
+
+func TestRetryOfABatchKeepsTheRefusalOfAnAccountThatIsOpenedMeanwhile(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startMappedBanks()
+	credit := newPayment("credit", "1")
+	credit.Creditor = britishIBAN + "-FEE"
+	credit.ExpectedCreditorMember = new(protocol.MemberID(1))
+	proxyURL := cluster.startAnswerLosingProxy(func() { cluster.openAccountAsEarlierGateway(1, credit.Creditor) })
+	reasons := formatReasons(cluster.submitWithRetries(proxyURL, credit, newPayment("later", "1")))
+	knownbug.ExpectFailure(t, "X3104", func(t testing.TB) { require.Equal(t, strings.HasPrefix(reasons, "unknown_account"), true) })
 }

@@ -14,6 +14,15 @@ Found by independent tests of suspected leaks and of a bank's daily use. It incl
 
 **A mistake in the first fix.** It answered at once, without a refusal record. An independent check showed that a mistyped resend of a pending payment then got `rejected` although the ID settled, and that such a payment could never be cancelled. The refusal now takes the path of every other refusal, and its cancellation is `rejected` (`TestMistypedIBANIsNoRejectionOfAnIDThatSettles`, `TestCancellationOfAPaymentWithAMistypedIBANReportsThatItIsUnpaid`).
 
+**A second mistake.** The refusal went by the text alone, so a mapping froze an open account such as `DE45100000770000000004-FEE` for ever. An independent check of the fixes
+found that. Before it refuses, the gateway now orders a read and queries the digests of all such accounts under the bank code, so the replicas learn only that code. An account that it has found
+costs no further query. If replicas of v0.5.0 answer or the list is truncated, it sends the ID as v0.5.0 did, because frozen money is worse than the leak. Each replica scans its accounts once, at the first
+such query. The tests are `TestAccountWhoseIDResemblesAnIBANStaysUsableUnderAMappedCode` and `TestOnlyACompleteListingRefusesAnIDThatResemblesAnIBAN`.
+
+A gateway of v0.5.0 can open such an account after a refusal, so not every refusal is permanent any more. A cancellation stays `rejected` if the ID has the format of an IBAN, or is the creditor of a payment that
+names no member, and is otherwise `unknown`. The refusal still has no pin, since its record cannot hold a digest of the account. If the account is opened between two attempts of a batch, the row therefore executes once,
+but after later rows (`TestRetryOfABatchKeepsTheRefusalOfAnAccountThatIsOpenedMeanwhile`, an expected failure).
+
 **Rejected.** Sending a placeholder in place of the mistyped IBAN would have kept the old answer, but lookups and exports would then show an account that nobody named. A 400 would refuse a whole batch for one row.
 
 **Limit.** An IBAN whose bank code is itself mistyped, or is not mapped yet, is public. A gateway of v0.5.0 still pays an IBAN of the wrong length, also after an upgraded gateway of its member has refused it.

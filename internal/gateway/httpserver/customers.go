@@ -30,3 +30,14 @@ func (s *Server) checkLiquidityAccount(ctx context.Context, transfer *api.Paymen
 	refusal := newInvalidError(fmt.Errorf("%s is a customer's IBAN under a mapped bank code, expected the settlement account", field))
 	return s.refuseCustomer(ctx, accountID, refusal)
 }
+
+// mayReachFutureAccount reports whether transfer could settle if an ID that is now refused as a mistyped IBAN became an account.
+// The ledger opens no ID of IBAN format under a mapped code, and credits another opened ID only if the transfer names its owner.
+func mayReachFutureAccount(transfer *api.Payment) bool {
+	isOpenable := func(accountID string) bool {
+		id := payment.NormalizeAccountID(accountID)
+		_, isMistyped := payment.FindMistypedBankCode(id)
+		return isMistyped && !payment.HasIBANFormat(id)
+	}
+	return isOpenable(transfer.Debtor) || transfer.ExpectedCreditorMember != nil && isOpenable(transfer.Creditor)
+}

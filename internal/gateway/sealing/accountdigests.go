@@ -50,11 +50,15 @@ func (s *Sealer) queryAccountDigests(ctx context.Context) (accountDigestSet, err
 		return nil, err
 	}
 	listed, err := payment.DecodeAccountDigests(response)
+	return newAccountDigestSet(listed), err
+}
+
+func newAccountDigestSet(listed []payment.AccountDigest) accountDigestSet {
 	digests := make(accountDigestSet, len(listed))
 	for _, digest := range listed {
 		digests[digest] = true
 	}
-	return digests, err
+	return digests
 }
 
 // isLedgerAccount reports whether the valid IBAN id, whose bank code has the entry listed, is the first account under it.

@@ -134,7 +134,7 @@ func (s *Sealer) confirmOwners(ctx context.Context, earliestTime time.Duration) 
 }
 
 // FindCustomers reports for each of accountIDs whether it is an IBAN behind a settlement account, even a mistyped one. No such
-// account can ever be on the ledger, and no replica may see its ID.
+// account is on the ledger, and no replica may see its ID.
 func (s *Sealer) FindCustomers(ctx context.Context, accountIDs ...string) (isCustomer []bool, err error) {
 	callTime := s.config.ReadClock()
 	var table *ownerTable
@@ -148,9 +148,21 @@ func (s *Sealer) FindCustomers(ctx context.Context, accountIDs ...string) (isCus
 		table, err = s.confirmOwners(ctx, callTime)
 	}
 	isCustomer = make([]bool, len(accountIDs))
-	for index := 0; table != nil && index < len(accountIDs); index++ {
-		class := classifyAccount(accountIDs[index])
+	if table == nil || err != nil {
+		return isCustomer, err
+	}
+	var mistypedIDs []string
+	for index, id := range accountIDs {
+		class := classifyAccount(id)
 		isCustomer[index] = class == classCustomer || class == classMistyped
+		if class == classMistyped {
+			mistypedIDs = append(mistypedIDs, payment.NormalizeAccountID(id))
+		}
+	}
+	mayExist := map[string]bool{}
+	err = s.resolveMistypedIDs(ctx, callTime, mistypedIDs, mayExist)
+	for index, id := range accountIDs {
+		isCustomer[index] = isCustomer[index] && !mayExist[payment.NormalizeAccountID(id)]
 	}
 	return isCustomer, err
 }

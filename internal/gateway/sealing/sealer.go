@@ -50,6 +50,8 @@ type Sealer struct {
 	renewals chan struct{}
 	// hasReadActivation means that an ordered read has returned payment.CompactVersion or a later one.
 	hasReadActivation atomic.Bool
+	// ibanLikeAccounts has the keys for which isKnownAccount is true.
+	ibanLikeAccounts sync.Map
 
 	// mutex guards the remaining fields.
 	mutex         sync.Mutex
@@ -88,30 +90,48 @@ func (s *Sealer) SealTransfers(ctx context.Context, transfers []Transfer) error 
 	run := sealingRun{Sealer: s, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
 	defer instructionPool.Put(run.instruction)
 	callTime := s.config.ReadClock()
-	earliestTime := callTime - envelope.PropagationTime
-	known, err := s.getKnownOwners(ctx)
-	if known != nil {
-		run.table = known.table
-		run.isTableFresh = s.isConfirmedSince(known, earliestTime)
-		unsealed, err = run.sealForKnownOwners(unsealed)
-	}
-	run.isTableCurrent = known == nil || run.hasUndecidedAccount
-	if run.isTableCurrent {
-		earliestTime = callTime
-	}
-	if err == nil && (run.isTableCurrent || !run.isTableFresh && len(unsealed) > 0) {
-		run.table, err = s.confirmOwners(ctx, earliestTime)
-		if run.table == nil {
+	for {
+		if err := run.sealTransfers(ctx, callTime, unsealed); err != nil || len(run.unresolvedIDs) == 0 {
 			return err
 		}
-		run.isTableFresh = true
-		unsealed, err = run.sealForKnownOwners(unsealed)
+		if run.mayExist == nil {
+			run.mayExist = map[string]bool{}
+		}
+		if err := s.resolveMistypedIDs(ctx, callTime, run.unresolvedIDs, run.mayExist); err != nil {
+			return err
+		}
+		unsealed = run.mistyped
+		run.mistyped = nil
+		run.unresolvedIDs = nil
+	}
+}
+
+// sealTransfers replaces Data of each of unsealed, or appends it to mistyped. It overwrites unsealed.
+func (r *sealingRun) sealTransfers(ctx context.Context, callTime time.Duration, unsealed []*Transfer) error {
+	earliestTime := callTime - envelope.PropagationTime
+	known, err := r.getKnownOwners(ctx)
+	if known != nil {
+		r.table = known.table
+		r.isTableFresh = r.isConfirmedSince(known, earliestTime)
+		unsealed, err = r.sealForKnownOwners(unsealed)
+	}
+	r.isTableCurrent = known == nil || r.hasUndecidedAccount
+	if r.isTableCurrent {
+		earliestTime = callTime
+	}
+	if err == nil && (r.isTableCurrent || !r.isTableFresh && len(unsealed) > 0) {
+		r.table, err = r.confirmOwners(ctx, earliestTime)
+		if r.table == nil {
+			return err
+		}
+		r.isTableFresh = true
+		unsealed, err = r.sealForKnownOwners(unsealed)
 	}
 	if err != nil {
 		return err
 	}
 	for chunk := range slices.Chunk(unsealed, payment.MaxOwnerQueryAccounts) {
-		if err := run.sealForQueriedOwners(ctx, chunk); err != nil {
+		if err := r.sealForQueriedOwners(ctx, chunk); err != nil {
 			return err
 		}
 	}
@@ -126,6 +146,11 @@ type sealingRun struct {
 	isTableFresh bool
 	// isTableCurrent means that table reflects every block from before the call. hasUndecidedAccount means that a transfer needs that.
 	isTableCurrent, hasUndecidedAccount bool
+	// mistyped holds the transfers that have HasMistypedIBAN, and unresolvedIDs their IDs of classMistyped that mayExist lacks.
+	mistyped      []*Transfer
+	unresolvedIDs []string
+	// mayExist holds the results of resolveMistypedIDs.
+	mayExist map[string]bool
 	// buffer holds the results.
 	buffer []byte
 	// instruction is the result of decodeTransfer, and creditorCode the entry of its creditor if hasCreditorCode is set.
@@ -140,8 +165,9 @@ func (r *sealingRun) sealForKnownOwners(transfers []*Transfer) (unsealed []*Tran
 	for _, transfer := range transfers {
 		r.decodeTransfer(transfer)
 		classes := [...]accountClass{r.classifyAccount(r.instruction.Account), r.classifyAccount(r.instruction.Creditor)}
-		if slices.Contains(classes[:], classMistyped) {
-			transfer.HasMistypedIBAN = true
+		transfer.HasMistypedIBAN = slices.Contains(classes[:], classMistyped)
+		if transfer.HasMistypedIBAN {
+			r.mistyped = append(r.mistyped, transfer)
 			continue
 		}
 		isUndecided := !r.isTableCurrent && slices.Contains(classes[:], classUndecided)
@@ -162,11 +188,21 @@ func (r *sealingRun) sealForKnownOwners(transfers []*Transfer) (unsealed []*Tran
 // classifyAccount takes an account of the decoded transfer.
 func (r *sealingRun) classifyAccount(account []byte) accountClass {
 	class := r.table.classifyAccount(string(account))
-	// The ledger accepts an IBAN of the wrong size, so a payment of an earlier release may have one, and its return must too.
-	if class == classMistyped && r.instruction.Purpose == payment.PurposeReturn && payment.IsValidIBAN(string(account)) {
-		return classCustomer
+	if class != classMistyped {
+		return class
 	}
-	return class
+	id := string(account)
+	mayExist, isResolved := r.mayExist[id]
+	switch {
+	// The ledger accepts an IBAN of the wrong size, so a payment of an earlier release may have one, and its return must too.
+	case r.instruction.Purpose == payment.PurposeReturn && payment.IsValidIBAN(id):
+		return classCustomer
+	case mayExist:
+		return classPublic
+	case !isResolved:
+		r.unresolvedIDs = append(r.unresolvedIDs, id)
+	}
+	return classMistyped
 }
 
 // decodeTransfer also moves the IBANs behind settlement accounts into the envelope.

@@ -20,6 +20,7 @@ const (
 	// classCustomer is an IBAN behind a settlement account.
 	classCustomer
 	// classMistyped is an incorrect IBAN under a mapped bank code, which may show most of a customer's account number.
+	// It may also be the ID of an account; see resolveMistypedIDs.
 	classMistyped
 )
 

@@ -9,7 +9,7 @@ func (o *Outcome) IsFinal() bool { return o.Position != nil && o.Status != Statu
 // It is the rule of every entry of a gateway. Clients apply it too, because a gateway of v0.5.0 says rejected instead.
 //
 // The holder of a duplicate's ID may have settled. A refused cancellation has used up no ID, so a caller that is still
-// waiting may resend the payment with success, unless it has a mistyped IBAN, which is refused for ever.
+// waiting may resend the payment with success, unless it has a mistyped IBAN. The gateway says itself if that may become an account.
 func (o *Outcome) ApplyFinalityRule(isCancellation bool) {
 	isUncancelled := isCancellation && o.Reason != payment.ReasonUnknownAccount.String()
 	if !o.IsFinal() && (isUncancelled || o.Reason == payment.ReasonDuplicateID.String()) {

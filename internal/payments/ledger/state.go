@@ -24,12 +24,13 @@ type state struct {
 	participants *participantTable
 	linkKey      linkKey
 	// version is the protocol version of the latest epoch. versions.go lists the rules of each.
-	version        int
-	statusOrder    statusOrder
-	reservations   reservationTable
-	bankCodes      bankCodeTable
-	ownerListing   ownerListing
-	accountDigests accountDigestListing
+	version          int
+	statusOrder      statusOrder
+	reservations     reservationTable
+	bankCodes        bankCodeTable
+	ownerListing     ownerListing
+	accountDigests   accountDigestListing
+	ibanLikeAccounts ibanLikeIndex
 	// formerMappings and unassignedMappingCounts exist from versionMappingMoves. The latter holds, by member, the bank
 	// codes that it has mapped in a trial cluster without an assignment.
 	formerMappings          formerMappingTable
