@@ -112,17 +112,33 @@ func TestRotationWithCopiedNextKeysReportsThatTheirOriginKeepsAccess(t *testing.
 	c.runCommand(3, "keys rotate --prepare")
 	c.Kill(3)
 	secondSite := t.TempDir()
-	entries, err := os.ReadDir(c.getPath(3))
-	require.NoError(t, err)
-	for _, entry := range entries {
-		if entry.Type().IsRegular() {
-			content, err := os.ReadFile(c.getPath(3, entry.Name()))
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(secondSite, entry.Name()), content, 0o600))
-		}
-	}
+	copySelectedFiles(t, c.getPath(3), secondSite, func(string) bool { return true })
 	requireSuccess(t, "keys", "rotate", "--prepare", "--dir", secondSite)
 	requireFailure(t, "prepared in another directory", "keys", "rotate", "--dir", secondSite)
 	requireContains(t, requireSuccess(t, "keys", "rotate", "--dir", secondSite), "in epoch 2")
 	requireFailure(t, "retired", c.getArguments(3, "members list")...)
+}
+
+func TestNextKeysThatOverwriteThePreparedOnesCountAsCopied(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	c.runCommand(3, "keys rotate --prepare")
+	c.Kill(3)
+	secondSite := t.TempDir()
+	copySelectedFiles(t, c.getPath(3), secondSite, func(name string) bool { return !config.IsNextKeyFileName(name) })
+	requireSuccess(t, "keys", "rotate", "--prepare", "--dir", secondSite)
+	copySelectedFiles(t, c.getPath(3), secondSite, config.IsNextKeyFileName)
+	requireFailure(t, "prepared in another directory", "keys", "rotate", "--dir", secondSite)
+}
+
+// copySelectedFiles keeps the inode of a file that exists in destination, as cp does.
+func copySelectedFiles(t *testing.T, source, destination string, isSelected func(name string) bool) {
+	entries, err := os.ReadDir(source)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() && isSelected(entry.Name()) {
+			content, err := os.ReadFile(filepath.Join(source, entry.Name()))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(destination, entry.Name()), content, 0o600))
+		}
+	}
 }

@@ -10,6 +10,9 @@ Found by an independent test of the operator's tools.
 
 **Test.** `TestRotationWithCopiedNextKeysReportsThatTheirOriginKeepsAccess`.
 
+**A gap in the first fix.** An independent check of the fixes copied the next keys with `cp` over those of the second site's own `--prepare`, which keeps the inode, and the rotation exited with 0.
+The record now also holds the SHA-256 hash of the file, which covers a reused inode too (`TestNextKeysThatOverwriteThePreparedOnesCountAsCopied`).
+
 **Rejected.** Rotating twice without asking. A firm with read-only mounts prepares in one writable copy and may rotate in another. Its replica would have lost its keys, and their only copy would have been a temporary directory.
 
 **Limit.** A disk image keeps inode numbers, so the manual has such a site rotate twice.

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -59,13 +60,19 @@ func (m *Member) findNextKeyOrigin() (nextKeyOrigin, error) {
 	return originCopied, nil
 }
 
-// identifyNextKeys returns the inode number of the next replica key.
+// identifyNextKeys returns the inode number of the next replica key, which differs in a copy of the directory, and the hash of
+// that file, which differs if another key has overwritten it or reuses its inode.
 func (m *Member) identifyNextKeys() (string, error) {
-	info, err := os.Lstat(m.getPath(config.ReplicaKeyFileName + config.NextKeySuffix))
+	path := m.getPath(config.ReplicaKeyFileName + config.NextKeySuffix)
+	info, err := os.Lstat(path)
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintln(info.Sys().(*syscall.Stat_t).Ino), nil
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%d %x\n", info.Sys().(*syscall.Stat_t).Ino, sha256.Sum256(content)), nil
 }
 
 // markUnprepared precedes config.Directory.PrepareNextKeys, which syncs the directory.
