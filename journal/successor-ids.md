@@ -20,8 +20,8 @@ A member without predecessors pays one atomic load for each request, and one mor
 ## Which payments are the same
 
 An ID alone refuses another firm's ordinary payments, and equal content alone pays a resend whose date or reference has changed. The rule in between refuses the same UETR, or
-the same ID and debtor with the same creditor or amount. A lookup has only the ID. It orders its record first, so it still fences the successor's own payment, and then reports the
-predecessor's payment with its `member`.
+the same ID and debtor with the same creditor or amount. A lookup has only the ID. It orders its record first, so it still fences the successor's own payment, and then gets 503 with the
+position of the predecessor's payment: 200 would be wrong for another firm, and 404 for the same one. A UETR is unique across firms, so its lookup gets the payment, as does that of an ID which no new payment may have.
 
 ## Learning of the motion
 

@@ -9,6 +9,7 @@ import (
 
 // FindByID returns the outcome of one of the member's payments. Its error wraps ErrNotFound, or
 // ErrOutcomeUnknown while the payment is pending. The cluster records each ErrNotFound, so use PollByID in a loop.
+// If only a predecessor of the member has used paymentID, FindByID fails when ctx ends; resend or cancel the payment then.
 func (c *Client) FindByID(ctx context.Context, paymentID string) (Outcome, error) {
 	var found api.OrderedPayment
 	err := c.sendRequest(ctx, api.NewLookupByID(paymentID, &found))

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
@@ -28,6 +29,15 @@ func newSuccessorPayment(id string) api.Payment {
 	return api.Payment{ID: id, Debtor: getAccountID(2), Creditor: getAccountID(1), Amount: "1"}
 }
 
+// requireUndecidedLookup checks that no lookup of paymentID reports the payment of predecessor as the caller's, or finally denies it.
+func (c *caller) requireUndecidedLookup(paymentID string, predecessor int, position api.Position) {
+	c.t.Helper()
+	path, cause := api.GetPaymentPath(paymentID), fmt.Sprintf("member %d, has one at block %d, index %d", predecessor, position.Sequence, position.Index)
+	c.requireError(http.MethodGet, path, nil, http.StatusServiceUnavailable, api.CodeUnavailable, cause)
+	c.requireError(http.MethodGet, path+"/receipt", nil, http.StatusServiceUnavailable, api.CodeUnavailable, cause)
+	c.requireError(http.MethodGet, path+"?fence=false", nil, http.StatusNotFound, api.CodeNotFound, "may have executed")
+}
+
 func TestSuccessorRepeatsEachOutcomeOfItsPredecessor(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	former := cluster.startPayer()
@@ -40,12 +50,13 @@ func TestSuccessorRepeatsEachOutcomeOfItsPredecessor(t *testing.T) {
 	for index, batched := range successor.submitBatch(sent...) {
 		requireSameOutcome(t, batched, expected[index], true)
 		requireSameOutcome(t, successor.submitPayment(sent[index], http.StatusOK), expected[index], true)
-		found := callEndpoint[api.OrderedPayment](successor, http.MethodGet, api.GetPaymentPath(sent[index].ID), nil, http.StatusOK)
-		require.Equal(t, found.Position, *expected[index].Position)
-		require.Equal(t, found.Member, 0)
+		successor.requireUndecidedLookup(sent[index].ID, 0, *expected[index].Position)
 	}
 	requireSameOutcome(t, successor.cancelPayment(settled, http.StatusOK, "settled"), expected[0], true)
-	require.Equal(t, callEndpoint[api.OrderedPayment](successor, http.MethodGet, "/v1/payments?uetr="+settled.UETR, nil, http.StatusOK).ID, "settled")
+	found := callEndpoint[api.OrderedPayment](successor, http.MethodGet, "/v1/payments?uetr="+settled.UETR, nil, http.StatusOK)
+	require.Equal(t, found.ID, "settled")
+	require.Equal(t, found.Position, *expected[0].Position)
+	require.Equal(t, found.Member, 0)
 	successor.requireNotFound("/v1/payments/absent")
 
 	corrected, renamed, unrelated := settled, settled, newPayment("rejected", "2")
@@ -56,6 +67,7 @@ func TestSuccessorRepeatsEachOutcomeOfItsPredecessor(t *testing.T) {
 	// Another firm has its own IDs, and the resends of both firms keep their outcomes.
 	successor.requireOutcomes("settled settled", newSuccessorPayment("settled"), newSuccessorPayment("cancelled"))
 	successor.requireOutcomes("repeated", newSuccessorPayment("settled"))
+	require.Equal(t, callEndpoint[api.OrderedPayment](successor, http.MethodGet, "/v1/payments/settled", nil, http.StatusOK).Member, 2)
 	requireSameOutcome(t, successor.submitPayment(settled, http.StatusOK), expected[0], true)
 
 	cluster.advanceDays(windowDays + 1)
@@ -80,11 +92,14 @@ func TestStatusRequestFindsThePaymentsOfAPredecessor(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee, former, instant := cluster.startManualPayee(), cluster.startPayer(), newInstantPayment("instant", longDeadline)
 	instant.TransactionID = "tx"
+	instant.UETR = getUETR(1)
 	waitForOutcome := former.startPayment(api.NewPaymentRequest, instant)
 	payee.decidePayment(payee.waitForReservation("instant"), true, "")
 	expected := waitForOutcome()
 	successor := cluster.startSuccessor()
-	successor.requireReport("", formatStatusRequestOf("instant", transactionElement), "tx ACSC")
+	successor.requireReport("", formatStatusRequestOf("instant", transactionElement+"<OrgnlUETR>"+instant.UETR+"</OrgnlUETR>"), "tx ACSC")
+	// Another firm may have a transaction ID of its own that is the same.
+	successor.requireReport("", formatStatusRequestOf("instant", transactionElement), "tx PDNG NARR former")
 	successor.requireReport("", formatStatusRequestOf("instant", "<OrgnlTxId>other</OrgnlTxId>"), "other PDNG NARR mismatch")
 	successor.requireReport("", formatStatusRequest("<OrgnlTxId>other</OrgnlTxId>"), "other RJCT AG09 not_found")
 	requireSameOutcome(t, successor.submitPayment(instant, http.StatusOK), expected, true)
@@ -122,7 +137,7 @@ func TestOnlyALaterDateBypassesAnIncompleteIndexOfAPredecessor(t *testing.T) {
 	})
 	const cause = "payments of former member 0"
 	successor.requireError(http.MethodPost, "/v1/payments?timeout_ms=1000", resent, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, cause)
-	successor.requireError(http.MethodGet, "/v1/payments/resent?fence=false&timeout_ms=1000", nil, http.StatusServiceUnavailable, api.CodeUnavailable, cause)
+	successor.requireError(http.MethodGet, "/v1/payments/resent?timeout_ms=1000", nil, http.StatusServiceUnavailable, api.CodeUnavailable, cause)
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, resent)().Repeated, true)
 }
@@ -182,12 +197,11 @@ func TestOnlyTheAgentFindsTheFundingsOfEarlierAgents(t *testing.T) {
 	first := callEndpoint[api.Outcome](former, http.MethodPost, api.LiquidityPath, funding, http.StatusOK)
 	successor.requireNotFound("/v1/payments/rtgs-1")
 	cluster.nameAgent("0")
-	for _, path := range []string{"/v1/payments/rtgs-1", "/v1/payments?uetr=" + funding.UETR} {
-		found := callEndpoint[api.OrderedPayment](successor, http.MethodGet, path, nil, http.StatusOK)
-		require.Equal(t, found.Position, *first.Position)
-		require.Equal(t, found.Status, payment.StatusSettled)
-		require.Equal(t, found.Member, 2)
-	}
+	successor.requireUndecidedLookup(funding.ID, 2, *first.Position)
+	found := callEndpoint[api.OrderedPayment](successor, http.MethodGet, "/v1/payments?uetr="+funding.UETR, nil, http.StatusOK)
+	require.Equal(t, found.Position, *first.Position)
+	require.Equal(t, found.Status, payment.StatusSettled)
+	require.Equal(t, found.Member, 2)
 	cluster.nameAgent("2")
 	cluster.evictFundings()
 	cluster.nameAgent("0")

@@ -9,6 +9,9 @@
   from v0.5.0 is rebuilt once. A gateway of v0.5.0 refuses a successor's cursors that precede the removal.
   Without a predecessor, no cost was measurable: four replicas with their gateways took 16.1 to 17.8 s of CPU time for 200,000 payments before, and 16.4 to 17.5 s after (three alternating runs each, on a busy machine).
 - **Wrong guess.** The poll for predecessors seemed to start the index early. It ran only in a cluster that had retired a replica, so never after the removal of a participant.
+- **A mistake in the first fix.** A lookup by ID returned the predecessor's payment with 200, and left it to the caller to check `member`. An independent check of the fixes showed that another firm's
+  `FindByID` then reported its own lost payment as settled. Such a lookup now gets 503, or the non-final 404 with `fence=false`, and a pacs.028 without a UETR gets `PDNG`. A new status or 409 was rejected, because
+  existing programs take only 5xx as certainly undecided. The cost is that the same firm must resend, cancel or use the UETR, and that `FindByID` retries until its context ends. `requireUndecidedLookup` checks it.
 - **Tests.** `TestParticipantMovesToAReplicaWithoutPayingTwice`, and those of `internal/gateway/inherited_ids_test.go`.
 - **A false warning.** An independent check showed that the new claim after a reassignment made the successor's only gateway report `gateway_contention` for 10 s. The gateway took every end of its session for another gateway's claim.
   It now reports contention only if the claim that it replaces is not its own (`TestClaimAfterAReassignmentIsNoContention`). A gateway of v0.5.0 still reports it.

@@ -21,8 +21,26 @@ import (
 var errLiquidityMayBeEvicted = errors.New("the member has no payment with this identifier, but an earlier settlement agent may have " +
 	"a funding or defunding with it, whose position the ledger no longer holds; search an export for it")
 
-// findInheritedEntry returns the final outcome of a predecessor's payment that selected names, or nil.
+// findInheritedEntry returns the final outcome of a predecessor's payment that selected identifies, or nil. An ID does not identify
+// one, because the predecessor may be another firm, and the caller may mean a payment of its own that has not arrived.
 func (s *Server) findInheritedEntry(ctx context.Context, term *dispatch.Term, selected *lookup) (*query.Entry, error) {
+	// No new payment can have the UETR of another one, or an ID with a violation.
+	if selected.subject.Kind == payment.SubjectUETR || selected.violation != nil {
+		return s.findPredecessorEntry(ctx, term, selected)
+	}
+	if !selected.isFencing {
+		return nil, nil
+	}
+	entry, err := s.findPredecessorEntry(ctx, term, selected)
+	if entry == nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("the member has no payment with this ID, but its predecessor, member %d, has one at block %d, index %d, which may be another payment; "+
+		"resend or cancel yours to learn its outcome", entry.Member, entry.Sequence, entry.Index)
+}
+
+// findPredecessorEntry returns the final outcome of a predecessor's payment with the ID or UETR of selected, or nil.
+func (s *Server) findPredecessorEntry(ctx context.Context, term *dispatch.Term, selected *lookup) (*query.Entry, error) {
 	entry, err := s.findFormerOwnerEntry(ctx, term, selected.subject)
 	switch {
 	case err != nil:
@@ -92,12 +110,12 @@ func (s *Server) findEarlierAgentEntry(ctx context.Context, term *dispatch.Term,
 
 // reportInheritedStatus replaces the outcome in status if a former owner of the member's accounts has sent the payment of request.
 func (s *Server) reportInheritedStatus(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest, status *transactionStatus) error {
-	entries, err := s.findRequestedInheritedEntries(ctx, term, request)
+	entries, isByUETR, err := s.findRequestedInheritedEntries(ctx, term, request)
 	switch {
 	case err != nil || len(entries) == 0:
 		return err
-	case len(entries) > 1:
-		status.outcome = iso20022.Outcome{Uncertainty: iso20022.UncertainAmbiguous}
+	case !isByUETR:
+		status.outcome = iso20022.Outcome{Uncertainty: iso20022.UncertainFormerOwner}
 	case payment.PeekIsReserved(entries[0].Result):
 		status.outcome = iso20022.Outcome{IsPending: true}
 	default:
@@ -108,16 +126,16 @@ func (s *Server) reportInheritedStatus(ctx context.Context, term *dispatch.Term,
 }
 
 // findRequestedInheritedEntries is findRequestedPayments for the former owners of the member's accounts.
-func (s *Server) findRequestedInheritedEntries(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest) (entries []*query.Entry, _ error) {
+func (s *Server) findRequestedInheritedEntries(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest) (entries []*query.Entry, isByUETR bool, _ error) {
 	stated := &request.Selector
 	if stated.UETR != "" && !request.NamesReturn() {
 		entry, err := s.findFormerOwnerEntry(ctx, term, payment.Subject{Kind: payment.SubjectUETR, Text: stated.UETR})
 		if err != nil || entry != nil {
-			return []*query.Entry{entry}, err
+			return []*query.Entry{entry}, true, err
 		}
 	}
 	if stated.TransactionID == "" {
-		return nil, nil
+		return nil, false, nil
 	}
 	cutoff := term.GetCutoff()
 	for _, index := range s.Returns.Predecessors.ListUnexpired(cutoff) {
@@ -125,9 +143,9 @@ func (s *Server) findRequestedInheritedEntries(ctx context.Context, term *dispat
 			return stated.UETR == "" || dispatch.DecodeTransfer(dispatch.NewRecord(entry)).UETR == ""
 		})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		entries = append(entries, found...)
 	}
-	return entries, nil
+	return entries, false, nil
 }

@@ -45,6 +45,8 @@ const (
 	UncertainReturn     Uncertainty = "return not found: state its RtrId in OrgnlTxId, look that ID up, or resend the same pacs.004"
 	UncertainType       Uncertainty = "unsupported: OrgnlMsgNmId names neither a pacs.008 nor a pacs.004"
 	UncertainSpelling   Uncertainty = "misread: an earlier release may have saved this OrgnlTxId in another spelling; resend the message"
+
+	UncertainFormerOwner Uncertainty = "former owner: not among the payments sent, but a former member used this OrgnlTxId; resend the message"
 )
 
 // NewMismatch describes a result of Description.FindMismatch.
