@@ -8,7 +8,7 @@ import (
 func FuzzLiquidityPositions(f *testing.F) {
 	f.Add([]byte{})
 	f.Add(AppendResult(nil, Result{Reason: ReasonMalformed}))
-	f.Add(EncodeLiquidityListing(LiquidityListing{HasEvicted: true}))
+	f.Add(EncodeLiquidityListing(LiquidityListing{HasEvicted: true, IsAgent: true}))
 	f.Add(EncodeLiquidityListing(LiquidityListing{Positions: []LiquidityPosition{{Sequence: 7, Index: 2}, {Sequence: 9}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		listing, err := DecodeLiquidityListing(data)

@@ -72,3 +72,23 @@ func TestDeclaredLiquidityIDsReplaceTheHistoryOfVersion3(t *testing.T) {
 	successor.requireFundingOutcome(rejected, http.StatusConflict, "duplicate_id")
 	successor.requireFundingOutcome(api.Payment{Purpose: "funding", ID: "rtgs-2", Creditor: getAccountID(1), Amount: "5"}, http.StatusOK, "settled")
 }
+
+func TestLookupOfANewAgentDoesNotDenyAFundingThatVersion3Forgot(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version3)
+	rejected, sequence := cluster.rejectFundingInVersion3()
+	path := api.GetPaymentPath(rejected.ID)
+	cluster.missingSequence.Store(sequence)
+	cluster.startGateway(3).requireNotFound(path)
+	cluster.missingSequence.Store(0)
+	successor := cluster.startPayer()
+	successor.requireError(http.MethodGet, path, nil, http.StatusServiceUnavailable, api.CodeUnavailable, "its predecessor, member 2")
+	found := callEndpoint[api.OrderedPayment](successor, http.MethodGet, "/v1/payments?uetr="+rejected.UETR, nil, http.StatusOK)
+	require.Equal(t, uint64(found.Sequence), sequence)
+	successor.requireNotFound("/v1/payments/rtgs-2")
+	successor.stop()
+
+	cluster.directories[0].Settings.Gateway.EarlyLiquidityIDs = &[]string{rejected.ID}
+	successor = cluster.startPayer()
+	successor.requireError(http.MethodGet, path, nil, http.StatusServiceUnavailable, api.CodeUnavailable, "gateway.early_liquidity_ids")
+	successor.requireNotFound("/v1/payments/rtgs-2")
+}

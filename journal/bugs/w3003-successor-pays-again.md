@@ -12,6 +12,9 @@
 - **A mistake in the first fix.** A lookup by ID returned the predecessor's payment with 200, and left it to the caller to check `member`. An independent check of the fixes showed that another firm's
   `FindByID` then reported its own lost payment as settled. Such a lookup now gets 503, or the non-final 404 with `fence=false`, and a pacs.028 without a UETR gets `PDNG`. A new status or 409 was rejected, because
   existing programs take only 5xx as certainly undecided. The cost is that the same firm must resend, cancel or use the UETR, and that `FindByID` retries until its context ends. `requireUndecidedLookup` checks it.
+- **A gap in the first fix.** The same check found the final 404 for a funding that protocol version 3 had evicted or rejected, because the lookup asked only the ledger. It now continues in the index that resends use.
+  The ledger's response says whether the caller is the agent, so no other member reads that history. While it is offline, the agent's fenced lookups of unknown IDs get 503 like its fundings, until
+  `gateway.early_liquidity_ids` is set (`TestLookupOfANewAgentDoesNotDenyAFundingThatVersion3Forgot`).
 - **Tests.** `TestParticipantMovesToAReplicaWithoutPayingTwice`, and those of `internal/gateway/inherited_ids_test.go`.
 - **A false warning.** An independent check showed that the new claim after a reassignment made the successor's only gateway report `gateway_contention` for 10 s. The gateway took every end of its session for another gateway's claim.
   It now reports contention only if the claim that it replaces is not its own (`TestClaimAfterAReassignmentIsNoContention`). A gateway of v0.5.0 still reports it.

@@ -104,8 +104,35 @@ func (x *EarlyLiquidityIndex) isDeclared(row *Row) bool {
 	})
 }
 
-// findRecords returns the unexpired transfers that have the ID or UETR of row. With declared IDs, it returns none.
+// FindEarlyLiquidity returns the latest unexpired funding or defunding with subject that another agent saved before protocol
+// version 4, or nil. It fails for an identifier that the operator has declared, whose position is unknown.
+func (t *Term) FindEarlyLiquidity(ctx context.Context, subject payment.Subject) (*query.Entry, error) {
+	row := &Row{subjects: []payment.Subject{subject}}
+	if t.config.EarlyLiquidity.isDeclared(row) {
+		return nil, errors.New("gateway.early_liquidity_ids lists this identifier as that of an earlier settlement agent; search an export for it")
+	}
+	entries, err := t.config.EarlyLiquidity.findEntries(ctx, t, row)
+	if err != nil {
+		return nil, fmt.Errorf("the identifier could not be compared with other agents' fundings and defundings of protocol versions 2 and 3: %w; "+
+			"an export and the setting gateway.early_liquidity_ids can replace this comparison", err)
+	}
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	return &entries[len(entries)-1], nil
+}
+
+// findRecords returns the records of findEntries.
 func (x *EarlyLiquidityIndex) findRecords(ctx context.Context, term *Term, row *Row) (records []*outgoingindex.Record, _ error) {
+	entries, err := x.findEntries(ctx, term, row)
+	for index := range entries {
+		records = append(records, NewRecord(&entries[index]))
+	}
+	return records, err
+}
+
+// findEntries returns the unexpired transfers that have the ID or UETR of row. With declared IDs, it returns none.
+func (x *EarlyLiquidityIndex) findEntries(ctx context.Context, term *Term, row *Row) (entries []query.Entry, _ error) {
 	if !x.isNeeded() || x.config.DeclaredIDs != nil {
 		return nil, nil
 	}
@@ -119,13 +146,13 @@ func (x *EarlyLiquidityIndex) findRecords(ctx context.Context, term *Term, row *
 	}
 	for _, subject := range row.subjects {
 		for _, offset := range x.offsets[getCleanSubject(subject)] {
-			record := NewRecord(&x.content.entries[offset])
-			if partition := GetPartition(record); partition == 0 || partition >= term.GetCutoff() {
-				records = append(records, record)
+			entry := x.content.entries[offset]
+			if partition := GetPartition(NewRecord(&entry)); partition == 0 || partition >= term.GetCutoff() {
+				entries = append(entries, entry)
 			}
 		}
 	}
-	return records, nil
+	return entries, nil
 }
 
 // readHistory keeps its progress after an error. Block head must exist.

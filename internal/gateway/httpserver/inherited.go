@@ -97,8 +97,10 @@ func (s *Server) findEarlierAgentEntry(ctx context.Context, term *dispatch.Term,
 		return nil, err
 	case listing.HasEvicted:
 		return nil, errLiquidityMayBeEvicted
-	case len(listing.Positions) == 0:
+	case !listing.IsAgent:
 		return nil, nil
+	case len(listing.Positions) == 0:
+		return term.FindEarlyLiquidity(ctx, subject)
 	}
 	position := listing.Positions[0]
 	entry, _, err := s.readPaymentAt(ctx, api.Position{Sequence: protocol.Sequence(position.Sequence), Index: position.Index})

@@ -8,6 +8,7 @@ func (s *state) lookUpLiquidity(member int, subject payment.Subject) (listing pa
 	if !s.directory.members[member].IsAgent {
 		return listing
 	}
+	listing.IsAgent = true
 	domain := idHashDomain
 	if subject.Kind == payment.SubjectUETR {
 		domain = uetrHashDomain
