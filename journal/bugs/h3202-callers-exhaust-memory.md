@@ -29,7 +29,7 @@ consumed, and a read beyond 4 or 24 KiB first needs an entry in a pool.
 |---|---|
 | A fixed cap on the bytes before the token | Rejected. An ordinary caller sends a TLS record of 16 KiB, which admits 300 KiB of parsed header, so the connection limit would fall to a fifth |
 | A bounded number of handshakes, with a queue | Rejected. Callers without a credential fill the queue, and behind a proxy they have the address of the others |
-| Pools that close their oldest entry at once | Chosen. An ordinary caller is in a pool from its first large record to the check of its token. Displacing it takes 512 new connections for each GiB in that time |
+| Pools that close their oldest entry at once | Chosen at first, and revised below. An ordinary caller is in a pool from its first large record to the check of its token. Displacing it takes 512 new connections for each GiB in that time |
 
 Verified certificates are deducted, because a connection pool that dials ahead with a long chain would otherwise fill the pool.
 
@@ -48,3 +48,29 @@ Cost: three uncontended locks for each read of a connection that is not polled, 
 
 Tests: `internal/network/listener/input_test.go`, `internal/gateway/input_budget_test.go`, `TestEveryLargeResponseIsCharged`, `TestLargeCertificatesAreRefused`, `TestLongListIsDecodedOnlyOneElementBeyondItsLimit`,
 `TestHeadroomShrinksNearTheMemoryLimit`, `TestPanicOfAGroupClosesOnlyItsConnections` and `TestPanicOfAnyStageIsAnErrorInAGateway`.
+
+## Callers without a credential displaced one with a token
+
+An independent check of the fix found this regression. With 512 addresses that each held 5 KB of a TLS record, 152 of 160 batches on new connections were closed. A pool evicted from the address
+with the most entries, and that was the honest one as soon as it had two. Eviction by age alone would still depend on how fast the others reconnect.
+
+The input pools now evict by age, unless one address has over half of the entries. An entry of a connection without a token lasts at least 1 s, and further connections wait in order.
+Unlike the rejected queue, this one moves: it is at most eight times as long as the pool, which turns over each second. A waiting connection is exempt from the timeouts of a full listener.
+All 160 batches are now answered, also with 700 addresses. Simultaneous connections of one honest caller wait for each other in the same way.
+
+Cost: a flood delays a new connection with over 4 KiB before its token by up to about 8 s. One that needs over 1 s for that input, or sends over 24 KiB before its token, can still be closed during a flood.
+
+Tests: `TestAddressesWithOneEntryEachDoNotDisplaceACallerWithSeveral` and `TestAddressWithMostOfAnInputPoolDisplacesOnlyItself`.
+
+## Incomplete headers on admitted connections
+
+The same check took a replica with 1 GiB to 1,540 MiB with any token: 3,000 admitted connections each sent 16 KB of a header with 3,800 empty fields and no end. v0.5.0 has that too.
+An admitted connection needed no pool below 24 KiB, and the limit of 100 fields applies to a complete header.
+
+A lower threshold would put every batch into a pool. It would also miss a header that shares a TLS record with the previous request, or that the poller has read. So the listener follows the state of the
+connection instead, and a read in the middle of a header needs an entry in a pool of its own, whatever the size. A header in one record needs none. net/http has no hook for the start of a header,
+but it sets the deadline of `ReadHeaderTimeout` there, and the tests fail if that changes.
+
+Cost: about five more uncontended locks for each request that is not polled.
+
+Tests: `TestIncompleteHeadersOfAdmittedConnectionsAreBounded` and `TestConnectionsWithATokenAndAnIncompleteHeaderAreBounded`.

@@ -96,6 +96,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.Logger.Info("gateway listening", "address", s.apiListener.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	apiServer := newHTTPServer(ctx, meterInput(s.newHandler()), idleTimeout, s.Logger)
+	apiServer.ConnState = listener.TrackHeaders
 	enableHTTP2(apiServer)
 	group.Go(func() error { return serveHTTP(ctx, apiServer, s.apiListener, s.poller) })
 	group.Go(func() error {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // crypto/tls and net/http hold an incomplete message in up to 20 times its size. A connection therefore needs an entry in
@@ -21,25 +23,28 @@ const (
 	// Each pool holds 1/divisor of the connection limit, and at least its minimum.
 	mediumDivisor, minMediumCount = 8, 32
 	largeDivisor, minLargeCount   = 64, 8
+	headerDivisor, minHeaderCount = 16, 128
 	// minAdmittedCount exceeds the payment streams, which may hold input while they wait for their outcomes.
 	admittedDivisor, minAdmittedCount = 32, 128
 )
 
 var errHandshakeTooLarge = errors.New("the TLS handshake exceeds 32 KiB")
 
-// inputPools bound the connections that hold input which no request has consumed. A full pool closes a connection and
-// delays none, so a caller whose credential arrives at once is served whatever others hold. Callers without a credential
-// have pools of their own, and cannot displace an admitted connection.
-type inputPools struct{ medium, large, admitted *Pool }
+// inputPools bound the connections that hold input which no request has consumed. Callers without a credential
+// have the pools medium and large, and cannot displace or delay an admitted connection. Those two grant their entries in
+// order and for at least inputGracePeriod, so the wait for a medium one is at most mediumDivisor such periods.
+// The pools header and admitted close a connection at once, because a waiting one would already hold the memory.
+type inputPools struct{ medium, large, header, admitted *inputPool }
 
 func newInputPools(getLimit func() int) *inputPools {
-	newShare := func(divisor, minimum int) *Pool {
-		return NewPool(func() int { return max(getLimit()/divisor, minimum) })
+	newShare := func(divisor, minimum int, gracePeriod time.Duration) *inputPool {
+		return newInputPool(func() int { return max(getLimit()/divisor, minimum) }, gracePeriod)
 	}
 	return &inputPools{
-		medium:   newShare(mediumDivisor, minMediumCount),
-		large:    newShare(largeDivisor, minLargeCount),
-		admitted: newShare(admittedDivisor, minAdmittedCount),
+		medium:   newShare(mediumDivisor, minMediumCount, inputGracePeriod),
+		large:    newShare(largeDivisor, minLargeCount, inputGracePeriod),
+		header:   newShare(headerDivisor, minHeaderCount, 0),
+		admitted: newShare(admittedDivisor, minAdmittedCount, 0),
 	}
 }
 
@@ -47,6 +52,10 @@ func newInputPools(getLimit func() int) *inputPools {
 type inputMeter struct {
 	pools      *inputPools
 	connection *queuedConnection
+	// waitContext ends the wait for an entry once the connection is admitted or closed.
+	waitContext context.Context
+	cancelWait  context.CancelFunc
+	isWaiting   atomic.Bool
 
 	mutex sync.Mutex
 	// pendingSize counts the bytes that have been read, less those that are known to hold no memory.
@@ -56,19 +65,22 @@ type inputMeter struct {
 	isAdmitted, isClosed bool
 	// isVerifying is true from LimitHandshake until the client's certificates have been verified.
 	isVerifying bool
+	headerState headerState
 	// entry is nil while the connection needs no pool.
 	entry *Entry
 }
 
 // selectPool returns the pool that the next read needs, or nil, and how much it may read. It needs the mutex.
-func (m *inputMeter) selectPool(bufferSize int) (_ *Pool, readSize int) {
+func (m *inputMeter) selectPool(bufferSize int) (_ *inputPool, readSize int) {
 	switch {
 	case m.isClosed:
 		return nil, bufferSize
-	case m.isAdmitted && m.pendingSize < mediumInputSize:
-		return nil, bufferSize
-	case m.isAdmitted:
+	case m.isAdmitted && m.pendingSize >= mediumInputSize:
 		return m.pools.admitted, bufferSize
+	case m.isAdmitted && m.headerState == headerIncomplete:
+		return m.pools.header, bufferSize
+	case m.isAdmitted:
+		return nil, bufferSize
 	case m.pendingSize < smallInputSize:
 		return nil, min(bufferSize, smallInputSize-m.pendingSize)
 	case m.pendingSize < mediumInputSize:
@@ -81,14 +93,16 @@ func (m *inputMeter) selectPool(bufferSize int) (_ *Pool, readSize int) {
 func (m *inputMeter) prepareRead(bufferSize int) (readSize int, _ error) {
 	m.mutex.Lock()
 	pool, readSize := m.selectPool(bufferSize)
-	needsEntry := pool != nil && (m.entry == nil || m.entry.pool != pool)
+	needsEntry := pool != nil && (m.entry == nil || m.entry.pool != pool.Pool)
 	isTooLarge := m.isVerifying && m.pendingSize >= maxVerifiedHandshakeSize
 	m.mutex.Unlock()
 	if isTooLarge {
 		return 0, errHandshakeTooLarge
 	}
 	if needsEntry {
-		entry := pool.Add(evictedInput{m.connection})
+		m.isWaiting.Store(true)
+		entry := pool.acquireEntry(m.waitContext, evictedInput{m.connection})
+		m.isWaiting.Store(false)
 		m.update(func() {
 			m.removeEntry()
 			m.entry = entry
@@ -102,7 +116,7 @@ func (m *inputMeter) update(change func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	change()
-	if pool, _ := m.selectPool(0); m.entry != nil && (pool == nil || m.isAdmitted && m.entry.pool != pool) {
+	if pool, _ := m.selectPool(0); m.entry != nil && (pool == nil || m.isAdmitted && m.entry.pool != pool.Pool) {
 		m.removeEntry()
 	}
 }
@@ -124,6 +138,7 @@ func (m *inputMeter) admit() {
 		m.isAdmitted = true
 		m.pendingSize = max(m.pendingSize-mediumInputSize, 0)
 	})
+	m.cancelWait()
 }
 
 // evictedInput fails the reads and writes of its connection, whose owner then closes it.
@@ -131,6 +146,7 @@ type evictedInput struct{ *queuedConnection }
 
 func (c evictedInput) Close() error {
 	c.listener.overflowCount.Add(1)
+	defer c.input.cancelWait()
 	return c.getTCP().Close()
 }
 

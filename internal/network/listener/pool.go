@@ -12,6 +12,8 @@ import (
 // IP address that has the most, so idle or flooding connections cannot lock others out.
 type Pool struct {
 	getLimit func() int
+	// evictsByAge selects the oldest connection of all, unless one address has over half of the entries.
+	evictsByAge bool
 
 	mutex sync.Mutex
 	count int
@@ -83,13 +85,24 @@ func (p *Pool) insertEntry(connection net.Conn, limit int, shouldEvict func(*Ent
 	return entry, evicted
 }
 
-func (p *Pool) findEvictable() (found *Entry) {
+func (p *Pool) findEvictable() *Entry {
+	var oldest, oldestOfLargestHost *Entry
 	for _, current := range p.hosts {
-		if oldest := current.evictable.Front(); oldest != nil && (found == nil || current.evictable.Len() > found.host.evictable.Len()) {
-			found = oldest.Value.(*Entry)
+		if current.evictable.Len() == 0 {
+			continue
+		}
+		candidate := current.evictable.Front().Value.(*Entry)
+		if oldest == nil || candidate.addedAt.Before(oldest.addedAt) {
+			oldest = candidate
+		}
+		if oldestOfLargestHost == nil || current.evictable.Len() > oldestOfLargestHost.host.evictable.Len() {
+			oldestOfLargestHost = candidate
 		}
 	}
-	return found
+	if p.evictsByAge && oldest != nil && oldestOfLargestHost.host.entryCount <= p.count/2 {
+		return oldest
+	}
+	return oldestOfLargestHost
 }
 
 // Remove frees the entry's slot without closing its connection. A second call has no effect.

@@ -80,6 +80,7 @@ func (l *Queueing) Accept() (net.Conn, error) {
 	connection := &queuedConnection{pooledConnection: pooledConnection{Conn: accepted}, listener: l}
 	connection.input.pools = l.inputPools
 	connection.input.connection = connection
+	connection.input.waitContext, connection.input.cancelWait = context.WithCancel(context.Background())
 	for !l.isClosed.Load() {
 		if connection.entry = l.pool.tryAdd(connection, l.approveEviction); connection.entry != nil {
 			return connection, nil
@@ -100,8 +101,13 @@ func (l *Queueing) Close() error {
 }
 
 func (l *Queueing) approveEviction(entry *Entry) bool {
+	connection := entry.connection.(*queuedConnection)
+	// The delay is not the caller's, and the full input pool closes other connections meanwhile.
+	if connection.input.isWaiting.Load() {
+		return false
+	}
 	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > unknownHostTimeout ||
-		time.Since(entry.addedAt) > authenticationTimeout || entry.connection.(*queuedConnection).isSilent()
+		time.Since(entry.addedAt) > authenticationTimeout || connection.isSilent()
 	if isApproved {
 		l.overflowCount.Add(1)
 	}
@@ -152,6 +158,7 @@ func (c *queuedConnection) isSilent() bool {
 func (c *queuedConnection) Close() error {
 	l, err := c.listener, c.pooledConnection.Close()
 	c.input.update(func() { c.input.isClosed = true })
+	c.input.cancelWait()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if c.admission != nil {

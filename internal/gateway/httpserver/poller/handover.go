@@ -39,6 +39,9 @@ func (c *returnedConnection) Read(buffer []byte) (int, error) {
 		size, err := c.readInput(buffer)
 		size = copy(buffer, trimLineBreaks(buffer[:size]))
 		c.hasBegun = size > 0
+		if c.hasBegun {
+			listener.BeginHeader(c.Conn)
+		}
 		if c.hasBegun || err != nil {
 			return size, err
 		}
@@ -54,6 +57,9 @@ func (c *returnedConnection) readInput(buffer []byte) (int, error) {
 	c.input = c.input[size:]
 	return size, nil
 }
+
+// NetConn returns the connection as it was first accepted.
+func (c *returnedConnection) NetConn() net.Conn { return c.Conn }
 
 // CloseWrite lets net/http deliver an error response to a caller that is still sending.
 func (c *returnedConnection) CloseWrite() error {

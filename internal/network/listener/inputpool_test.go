@@ -1,0 +1,54 @@
+package listener
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"mirova.example/viewsync/internal/testing/require"
+)
+
+func fillInputPool(t *testing.T, pool *inputPool, connections ...*fakeConnection) (entries []*Entry) {
+	for _, connection := range connections {
+		entries = append(entries, pool.acquireEntry(t.Context(), connection))
+		time.Sleep(time.Millisecond)
+	}
+	return entries
+}
+
+func TestAddressesWithOneEntryEachDoNotDisplaceACallerWithSeveral(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newInputPool(func() int { return 8 }, inputGracePeriod)
+		for host := range byte(8) {
+			fillInputPool(t, pool, &fakeConnection{host: host})
+		}
+		time.Sleep(inputGracePeriod)
+		startTime := time.Now()
+		entries := fillInputPool(t, pool, &fakeConnection{host: 100}, &fakeConnection{host: 100}, &fakeConnection{host: 100})
+		for host := range byte(5) {
+			fillInputPool(t, pool, &fakeConnection{host: host})
+		}
+		require.Equal(t, time.Since(startTime), 8*time.Millisecond)
+
+		ctx, cancel := context.WithTimeout(t.Context(), inputGracePeriod/2)
+		defer cancel()
+		require.Equal(t, pool.acquireEntry(ctx, &fakeConnection{host: 5}) == nil, true)
+		for _, entry := range entries {
+			require.Equal(t, entry.isRemoved, false)
+		}
+		fillInputPool(t, pool, &fakeConnection{host: 5})
+		require.Equal(t, entries[0].isRemoved, true)
+	})
+}
+
+func TestAddressWithMostOfAnInputPoolDisplacesOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newInputPool(func() int { return 4 }, inputGracePeriod)
+		slow := fillInputPool(t, pool, &fakeConnection{host: 1})[0]
+		for range 20 {
+			fillInputPool(t, pool, &fakeConnection{host: 2})
+		}
+		require.Equal(t, slow.isRemoved, false)
+	})
+}
