@@ -59,9 +59,21 @@ operator. That replaces the wait of 20 status intervals. Only such a clock is sa
 
 **A wrong guess.** The trusted time first followed the newest block also without a quorum. A clock that had been corrected by an hour then reported a step of 3 s, the age of that block.
 
+## Leads below 25 hours
+
+[Reboots in turn](bugs/w19-rolling-reboot-during-clock-step.md) have evidence, and now use it. Simultaneous reboots have none. Take a quorum that stops at time T, and reboots with clocks that read T + 20 h.
+In one run 20 hours have passed, and in the other none. Disks, boot clocks and messages are equal, so every rule acts alike in both. A rule that holds block time back in the second run
+answers `future_date` in the first, where nothing is faulty, until operators act. `TestHaltOfADayNeedsNoConfirmation` forbids that. The bound on the lead is therefore exactly the longest halt
+that ends by itself, and lowering it trades one bug for another (H2031). These options were compared by argument:
+
+| Option | Verdict |
+|---|---|
+| An hourly block, and a bound of about an hour | Every power cut of over an hour would need f+1 operators. A lead of an hour still closes a day early near the cut-off, and a cluster with replicas of v0.5.0 would not be sure of the hourly block |
+| Ignore a lead of over an hour, and adopt it after an hour | Needs no operator, but after every such halt payments with deadlines, and those of a new day, would fail for an hour. It helps only if the clocks are corrected within that hour |
+| A time in the genesis | It changes the cluster's configuration format and helps no existing cluster. A cluster that first starts over 25 hours after its set-up would need confirmations, and the time would come from one of the same clocks |
+
 ## Limits
 
-- More than f machines that reboot up to 25 hours ahead, and reach fewer than f+1 correct clocks, move block time by that much. This now includes 2f+1 reboots in turn within the hour,
-  since the earlier ones claim their own clocks. A lower bound would need more than one block a day in an idle cluster.
+- More than f machines that reboot up to 25 hours ahead can move block time by that much, unless each finds a quorum of peers that keeps the correct time, and has a block on its disk.
 - The genesis block has no time, so the first start of a cluster has no bound.
 - If the newest block is over 25 hours old, correct clocks that start beside f+1 slow ones need the confirmation.

@@ -37,4 +37,4 @@ The old assertion of the changed test no longer applies, but the new one checked
 
 **Independent check.** For the saved time, four processes with an offset patched into `time.Now` went through ten rounds of restarts, from 3 days behind to 80 ahead. No day closed, but [a slow time was resumed](h300-saved-slow-clock.md).
 
-**Fixed later** for leads of over 25 hours, by [the operator's confirmation](../clock-steps.md#a-start-without-evidence). The test is now an ordinary one.
+**Fixed later** for leads of over 25 hours, by [the operator's confirmation](../clock-steps.md#a-start-without-evidence). The test is now an ordinary one. [Reboots in turn](w19-rolling-reboot-during-clock-step.md) were fixed after that.

@@ -28,8 +28,13 @@ type trustedClock struct {
 	source clockSource
 	// These flags are set once checkLoadedClock, compareClockWithPeers and compareClockWithBlock have decided.
 	isLoadChecked, isPeerChecked, isBlockChecked bool
+	// hasLoadedBlockTime is set if the disk held a block with a time at the start, so this is no first start.
+	hasLoadedBlockTime bool
 	// claimedOrigin is the origin of the machine's clock when that was last within wallclock.MaxLead of the newest block.
 	claimedOrigin time.Time
+	// startOrigin is the origin of the machine's clock if compareClockWithPeers has ignored its lead.
+	// refutedOrigin equals it once a quorum of peers has claimed the trusted time instead.
+	startOrigin, refutedOrigin time.Time
 	// savedOrigin is the last argument of saveOrigin, which is Config.SaveClockOrigin.
 	savedOrigin time.Time
 	saveOrigin  func(time.Time)
@@ -73,10 +78,11 @@ func (n *Node) ConfirmClock(origin time.Time) {
 
 // getClaimedTime returns the time of day for a status. A replica that signs the cluster's time still claims a plausible
 // clock of its machine, so that peers whose slow clocks are corrected find a quorum at the right time.
+// updateRefutedOrigin has the exception.
 func (n *Node) getClaimedTime() protocol.Timestamp {
 	c := &n.clock
 	claimed, system := c.readTimes()
-	if c.source == sourceCluster && c.hasOrigin(c.claimedOrigin) {
+	if c.source == sourceCluster && c.hasOrigin(c.claimedOrigin) && !c.hasOrigin(c.refutedOrigin) {
 		claimed = system
 	}
 	return protocol.Timestamp(claimed.UnixNano())
@@ -90,6 +96,7 @@ func (n *Node) updateClock() {
 	}
 	n.followBlockTime()
 	n.updateClaimedOrigin()
+	n.updateRefutedOrigin()
 	if n.isStepProved() {
 		c.filter.AdoptStep()
 	}
@@ -123,6 +130,18 @@ func (n *Node) updateClaimedOrigin() {
 	_, system := n.clock.readTimes()
 	if !n.isFarAheadOfLastBlock(system) {
 		n.clock.claimedOrigin = n.clock.filter.GetOrigin()
+	}
+}
+
+// updateRefutedOrigin withdraws the claim of a start clock that a quorum of peers contradicts. Otherwise the claims of
+// machines that reboot in turn during a wrong step would add up to a quorum. A first start keeps its claim, so that
+// peers report the offset of a machine that was set up wrongly.
+func (n *Node) updateRefutedOrigin() {
+	c := &n.clock
+	trusted, _ := c.readTimes()
+	isIgnoringStartClock := c.source == sourceCluster && c.hasOrigin(c.startOrigin)
+	if isIgnoringStartClock && c.hasLoadedBlockTime && n.countPeersAtTime(trusted) >= n.identity.Committee.Quorum() {
+		c.refutedOrigin = c.startOrigin
 	}
 }
 

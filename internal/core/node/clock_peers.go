@@ -58,8 +58,12 @@ func (n *Node) hasQuorumReachedTime(own time.Time) bool {
 
 // hasQuorumAtTime reports whether this replica and the voting peers that claim the time of day own form a quorum.
 func (n *Node) hasQuorumAtTime(own time.Time) bool {
-	peerCount := n.countVotingPeers(own, func(offset time.Duration) bool { return offset.Abs() <= wallclock.Tolerance })
-	return peerCount+1 >= n.identity.Committee.Quorum()
+	return n.countPeersAtTime(own)+1 >= n.identity.Committee.Quorum()
+}
+
+// countPeersAtTime counts the voting peers that claim the time of day own.
+func (n *Node) countPeersAtTime(own time.Time) int {
+	return n.countVotingPeers(own, func(offset time.Duration) bool { return offset.Abs() <= wallclock.Tolerance })
 }
 
 // isDistantTimeProved reports whether f+1 voting peers claim at least own, which is far ahead of the newest block.

@@ -52,6 +52,7 @@ func (n *Node) checkStartClock() {
 func (n *Node) checkLoadedClock() {
 	c := &n.clock
 	c.isLoadChecked = true
+	c.hasLoadedBlockTime = n.chain.Tip().Time != 0
 	trusted, system := c.readTimes()
 	if system.After(trusted) && n.isBehindLastBlock(trusted) {
 		c.filter.AdoptStep()
@@ -74,6 +75,7 @@ func (n *Node) compareClockWithPeers() {
 	isAheadOfPeers := lead > wallclock.Tolerance && peerTime.Before(trusted) && !n.isBehindLastBlock(peerTime)
 	if isAheadOfPeers && c.source != sourceVerified {
 		c.ignoreLead(lead, sourceCluster)
+		c.startOrigin = c.filter.GetOrigin()
 		c.isPeerChecked = true
 		return
 	}
