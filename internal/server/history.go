@@ -68,8 +68,8 @@ func (s *server) runRetention(ctx context.Context) {
 	retention.RunService(ctx, retention.ServiceConfig{
 		Log: s.node.Load().Store(), Archive: s.archive.Archive, Genesis: s.archive.stored.Genesis, Self: s.identity.Self,
 		KeepBytes: s.directory.Settings.History.GetKeepBytes(), IsLogFull: &s.archive.isLogFull, Health: s.Health, Logger: s.Logger,
-		OfflineThrough: s.archive.stored.OfflineThrough,
-		HasCaughtUp:    func() bool { return s.getNodeStatus().State == node.StateActive },
+		OfflineThrough: s.archive.stored.OfflineThrough, ShouldDelayPruning: s.shouldDelayPruning,
+		HasCaughtUp: func() bool { return s.getNodeStatus().State == node.StateActive },
 	})
 }
 

@@ -169,7 +169,7 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	var remaining excess
 	pruneLog := func() (err error) {
 		var segmentCount int
-		remaining, segmentCount, err = m.pruneLog(ctx, keepBytes)
+		remaining, segmentCount, err = m.pruneLog(ctx, keepBytes, nil)
 		if report.SegmentCount += segmentCount; err != nil {
 			return err
 		}

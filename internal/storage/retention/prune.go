@@ -29,8 +29,8 @@ func (m manager) findExcess(keepBytes int64) (excess, error) {
 
 // pruneLog prunes archived blocks, the oldest first, until the log takes at most keepBytes or no more may go.
 // It first proves that the archive durably holds the bytes that were verified. An unreadable segment stays, and is
-// reported after everything else has been pruned.
-func (m manager) pruneLog(ctx context.Context, keepBytes int64) (remaining excess, segmentCount int, _ error) {
+// reported after everything else has been pruned. The blocks in delayed stay.
+func (m manager) pruneLog(ctx context.Context, keepBytes int64, delayed storage.Ranges) (remaining excess, segmentCount int, _ error) {
 	var damage error
 	for ranges := storage.Ranges(nil); ; {
 		count, newDamage, err := m.pruneRanges(ranges)
@@ -38,7 +38,7 @@ func (m manager) pruneLog(ctx context.Context, keepBytes int64) (remaining exces
 		if segmentCount += count; err == nil {
 			remaining, err = m.findExcess(keepBytes)
 		}
-		if ranges = remaining.ranges.Intersect(m.archive.ListRanges()); err == nil {
+		if ranges = remaining.ranges.Intersect(m.archive.ListRanges()).Subtract(delayed); err == nil {
 			err = m.archive.CheckRanges(ctx, ranges)
 		}
 		if err != nil || len(ranges) == 0 {

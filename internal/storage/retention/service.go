@@ -55,6 +55,8 @@ type ServiceConfig struct {
 	OfflineThrough protocol.Sequence
 	// IsLogFull is set while the log is at its limit and archiving is behind. The backfill then waits.
 	IsLogFull *atomic.Bool
+	// ShouldDelayPruning reports whether blocks stay in the log for pruneDelay after they were archived. It may be nil.
+	ShouldDelayPruning func() bool
 	// HasCaughtUp reports whether the replica is in touch with its peers and current, so that it can backfill.
 	HasCaughtUp func() bool
 	Health      *health.Registry
@@ -79,6 +81,7 @@ type service struct {
 	transientFileError error
 	// hasPendingPrune is set while the log lacks sequences that a prune command has left to the service.
 	hasPendingPrune bool
+	recentFiles     recentFiles
 
 	// stalledGaps holds the gaps that may be abandoned, and that have not changed since stalledSince.
 	stalledGaps  storage.Ranges
@@ -182,7 +185,8 @@ func (s *service) closeDeferredGap(ctx context.Context) (isBusy bool, err error)
 
 // enforceLimit prunes what it can, and archives one file if one is due.
 func (s *service) enforceLimit(ctx context.Context) (hasArchived bool, err error) {
-	remaining, _, err := s.pruneLog(ctx, s.getPruningThreshold())
+	s.updateDelayedRanges()
+	remaining, _, err := s.pruneLog(ctx, s.getPruningThreshold(), s.listDelayedRanges())
 	if err != nil {
 		return false, err
 	}
@@ -196,6 +200,7 @@ func (s *service) enforceLimit(ctx context.Context) (hasArchived bool, err error
 			return false, err
 		}
 		if isDue {
+			s.recentFiles.forgetRanges(name.ToRanges())
 			written, err := s.archiveRange(ctx, name)
 			if err == nil && written != nil {
 				s.Logger.Info("history archived", "file", written.GetFileName())

@@ -46,12 +46,15 @@ type runningService struct {
 	stop        func()
 }
 
-func startService(t *testing.T, replica *chaintest.Replica, keepBytes int64) *runningService {
+func startService(t *testing.T, replica *chaintest.Replica, keepBytes int64, options ...func(*retention.ServiceConfig)) *runningService {
 	logger := slog.New(slog.DiscardHandler)
 	s := &runningService{Replica: replica, history: replica.OpenHistory(t), health: health.NewRegistry(logger)}
 	config := retention.ServiceConfig{
 		Log: replica.Log, Archive: s.history.Archive, Genesis: replica.Genesis, Self: replica.Self, KeepBytes: keepBytes, OfflineThrough: replica.OfflineThrough,
 		IsLogFull: &s.isLogFull, HasCaughtUp: func() bool { return !s.isRejoining.Load() }, Health: s.health, Logger: logger,
+	}
+	for _, applyOption := range options {
+		applyOption(&config)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var group sync.WaitGroup
