@@ -113,7 +113,7 @@ func (i *instance) openNode() {
 		FindSigner:  p.findSigner,
 		Environment: i.wrapEnvironment(), FileSystem: p.disk, StorageOptions: storageOptions,
 		Application: i.application, VersionLimit: s.config.VersionLimit,
-		Tuning:      s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(), GetLoss: i.getLoss, GetReception: i.getReception,
+		Tuning: s.Tuning, Logger: s.newLogger(p), Observer: i.newObserver(), GetLoss: i.getLoss, GetReception: i.getReception,
 		ClockOrigin: p.clockOrigin, SaveClockOrigin: func(origin time.Time) { p.clockOrigin = origin },
 	})
 	if err != nil {
