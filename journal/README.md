@@ -129,6 +129,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 ## Measurements
 
+- [What the fixes of v0.6.0 cost](cost-of-the-fixes-of-v060.md)
 - [The cost of each command](command-costs.md)
 - [What the fixes of v0.4.0 cost](cost-of-the-v040-fixes.md)
 - [Baseline](baseline.md)
