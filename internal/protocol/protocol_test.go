@@ -120,11 +120,11 @@ func FuzzDecodeMessage(f *testing.F) {
 	}
 	committee := newTestIdentities(4)[0].Committee
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, message, err := DecodeMessage(data)
+		epoch, message, err := DecodeMessage(data)
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(EncodeMessage(0, message), data) {
+		if !bytes.Equal(EncodeMessage(epoch, message), data) {
 			t.Fatalf("%s has two encodings", message.Kind())
 		}
 		switch m := message.(type) {
