@@ -20,3 +20,12 @@ A waiting request still holds its caller's own connection. If either gateway run
 **Tests.** `TestDeferredRequestsHoldNoConnectionAndAreNoStall`, `TestDeferredResponseSurvivesALostPoll`, `TestPayerEndsADeferredRequestWhoseCallerHasGone`, `TestStreamLineThatWaitsForAPayeeHoldsNoConnectionToThePayer` and `TestBatchesThatWaitForAPayeeHoldNoBudgetOfAStandby`.
 
 **Cost.** One goroutine for each forwarded request: on three shared cores, forwarding to an empty endpoint took 48 to 59 µs in place of 38 to 48 µs, in three alternating runs. The poll takes one connection. A response that is ready between two polls waits for up to one round trip between the gateways.
+
+## A deferred request missed the takeover
+
+An independent check found this regression of the fix. The paying gateway lost its replicas, but still answered its standby, whose only request was deferred. The payee accepted, and the payer got 504 at its timeout, 28 s later.
+The deferral had stopped the standby's stall timer, and the paying term had no request in flight, so its probes reported no wait.
+
+While a payment waits, the collector now orders a read through the term every 500 ms. If that stalls, the probe reports it, and the standby takes over as it does for a payment.
+Timing the collector's failed polls was rejected, because a poll also succeeds at a replica that is cut off, such as the gateway's own.
+`TestStandbyTakesOverFromACutOffPayerWhileItsOnlyRequestIsDeferred` shows the fix. In the check's case, the payer got `settled` 1.6 s after the decision. The cost is two ordered reads a second for each member that has a waiting payment.

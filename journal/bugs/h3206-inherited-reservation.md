@@ -18,3 +18,14 @@ An undated payment is not refunded in this way, since its lookup would stay pend
 
 A test of the core suspected, from reading, that the release after both parties have left was marked with the block of the last request. `TestReleaseAtAnEpochChangeIsListedAsAChangeOfThatBlock` confirmed it:
 the list of changed balances omitted that one. `application.Epoch` now names its block. No result or snapshot changes.
+
+## The release was repeated without end after the refund
+
+An independent check halted a trial cluster until the ledger refunded a reservation for which a call still waited. The payer's gateway then ordered the release and its record every 50 ms, which made 39 blocks a second on an idle cluster,
+and the call got "the amount is reserved" at its timeout. The collector treated `not_reserved` like `undecided`, since before the refund it had always meant that the outbox held the outcome.
+
+After `not_reserved`, the collector now reads the outbox once more. If that has no outcome, it drops the payment, and its calls end at once with `outcome_unknown` and a message that the amount is no longer reserved.
+`TestCallEndsOnceTheLedgerHasRefundedItsReservation` shows it.
+
+**Open.** The call does not get `expired`, as it did in v0.5.0, and that part of the test is expected to fail. The refund has no position in history, and an outbox that has just dropped the day of a settled payment
+lacks its outcome in the same way, so the gateway cannot prove that answer. It needs a ledger rule that keeps the refund as an outcome for the payer to record.

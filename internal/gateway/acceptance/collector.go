@@ -19,9 +19,14 @@ const (
 	pollInterval = 5 * time.Millisecond
 	// releaseInterval separates the searches for waiting payments whose deadlines have passed.
 	releaseInterval = 50 * time.Millisecond
+	// confirmationInterval separates the ordered reads of a term while a payment waits.
+	confirmationInterval = 500 * time.Millisecond
 )
 
-var errUndecided = errors.New("the amount is reserved, and the payee has not decided")
+var (
+	errUndecided   = errors.New("the amount is reserved, and the payee has not decided")
+	errNotReserved = errors.New("the amount is no longer reserved, and the payment has no recorded outcome; the ledger refunds an overdue payment whose date has left the duplicate window")
+)
 
 // collector records the final outcomes of the reserved payments that calls of one term have asked for.
 type collector struct {
@@ -42,6 +47,8 @@ type waiter struct {
 	deadline payment.Deadline
 	// isOrdering means that its release or its outcome record is in flight.
 	isOrdering bool
+	// isNotReserved means that the ledger has no reservation to record, so that only the outbox can hold an outcome.
+	isNotReserved bool
 	// isFirstReport means that its outcome is due to one call as dispatch.StateExecuted.
 	isFirstReport bool
 	subscribers   []subscriber
@@ -57,7 +64,9 @@ type subscriber struct {
 
 type notification struct {
 	index   int
-	outcome dispatch.Outcome
+	outcome *dispatch.Outcome
+	// err is set if outcome is nil.
+	err error
 }
 
 // WaitForEach calls report once for each of outcomes, which term has returned, that is reserved, on the calling goroutine,
@@ -68,7 +77,7 @@ func (s *Service) WaitForEach(ctx context.Context, term *dispatch.Term, outcomes
 	remaining := c.addSubscribers(outcomes, notifications)
 	deliver := func(received notification) {
 		delete(remaining, received.index)
-		report(received.index, &received.outcome, nil)
+		report(received.index, received.outcome, received.err)
 	}
 	var failure error
 	for len(remaining) > 0 && failure == nil {
@@ -101,6 +110,7 @@ func (s *Service) getCollector(term *dispatch.Term) *collector {
 	if term.GetLifetime().Err() == nil {
 		s.collector = created
 		go created.runUntilTermEnds(term.GetLifetime())
+		startTask(term.GetLifetime(), func() { created.confirmTermWhileWaiting(term.GetLifetime()) })
 	}
 	return created
 }
@@ -143,7 +153,8 @@ func (c *collector) removeSubscribers(subscribed map[int]*waiter, notifications 
 	}
 }
 
-// finishWaiter gives final to the subscribers of finished, unless that has ended. The caller holds the mutex.
+// finishWaiter gives final to the subscribers of finished, unless that has ended. If final is nil, they get errNotReserved.
+// The caller holds the mutex.
 func (c *collector) finishWaiter(finished *waiter, final *outgoingindex.Record) {
 	if c.waiters[finished.reserved.GetPosition()] != finished {
 		return
@@ -155,12 +166,16 @@ func (c *collector) finishWaiter(finished *waiter, final *outgoingindex.Record) 
 // notifySubscribers also removes them. The caller holds the collector's mutex.
 func (w *waiter) notifySubscribers(final *outgoingindex.Record) {
 	for _, current := range w.subscribers {
-		outcome := dispatch.Outcome{State: dispatch.StateRepeated, Record: final}
+		if final == nil {
+			current.notifications <- notification{index: current.index, err: dispatch.MarkUnknown(errNotReserved)}
+			continue
+		}
+		outcome := &dispatch.Outcome{State: dispatch.StateRepeated, Record: final}
 		if w.isFirstReport {
 			outcome.State = dispatch.StateExecuted
 			w.isFirstReport = false
 		}
-		current.notifications <- notification{current.index, outcome}
+		current.notifications <- notification{index: current.index, outcome: outcome}
 	}
 	w.subscribers = nil
 }
@@ -170,6 +185,22 @@ func (c *collector) runUntilTermEnds(ctx context.Context) {
 	for ctx.Err() == nil {
 		_ = recovery.Run(ctx, func() { c.run(ctx) }) // It has logged the cause.
 	}
+}
+
+// confirmTermWhileWaiting orders reads through the term while there is a waiter. A standby takes over only if a request of
+// the term stalls, and the polls for decisions are none: they also succeed at a replica that is cut off.
+func (c *collector) confirmTermWhileWaiting(ctx context.Context) {
+	for wait.Sleep(ctx, confirmationInterval) == nil {
+		if c.hasWaiters() {
+			_ = c.term.Confirm(ctx) // It fails only once the term has ended.
+		}
+	}
+}
+
+func (c *collector) hasWaiters() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.waiters) > 0
 }
 
 // startTask runs task in the background. After a panic, the sweeps end its reservations.
@@ -201,11 +232,16 @@ func (c *collector) run(ctx context.Context) {
 	}
 }
 
-// checkOutbox finishes the unchecked waiters whose outcomes are already recorded.
+// checkOutbox finishes the unchecked waiters whose outcomes are already recorded, or never will be.
 func (c *collector) checkOutbox() (hasWaiters bool) {
 	c.mutex.Lock()
 	unchecked := c.unchecked
 	c.unchecked = nil
+	// The absence of an outcome is final only if the outbox is read after the ledger's refusal.
+	isAbsenceFinal := make([]bool, len(unchecked))
+	for index, current := range unchecked {
+		isAbsenceFinal[index] = current.isNotReserved
+	}
 	c.mutex.Unlock()
 	records := make([]*outgoingindex.Record, len(unchecked))
 	pointers := make([]**outgoingindex.Record, len(unchecked))
@@ -221,6 +257,8 @@ func (c *collector) checkOutbox() (hasWaiters bool) {
 	for index, record := range records {
 		if !record.IsReserved() {
 			c.finishWaiter(unchecked[index], record)
+		} else if isAbsenceFinal[index] {
+			c.finishWaiter(unchecked[index], nil)
 		}
 	}
 	return len(c.waiters) > 0
@@ -292,7 +330,7 @@ func (c *collector) startReleases(ctx context.Context, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for position, current := range c.waiters {
-		if !current.isOrdering && current.deadline.HasPassed(now) {
+		if !current.isOrdering && !current.isNotReserved && current.deadline.HasPassed(now) {
 			current.isOrdering = true
 			releases = append(releases, payment.Decision{Reservation: position, Verdict: payment.VerdictRelease, Transfer: current.reserved.Instruction})
 			positions = append(positions, position)
@@ -324,6 +362,7 @@ func (c *collector) recordOutcomes(ctx context.Context, reservations []payment.P
 			c.finishWaiter(current, outgoingindex.NewFinalRecord(current.reserved, &results[index], c.config.Member))
 		default:
 			current.isOrdering = false
+			current.isNotReserved = current.isNotReserved || results[index].Reason == payment.ReasonNotReserved
 			c.unchecked = append(c.unchecked, current)
 		}
 	}
