@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"math"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -29,6 +31,27 @@ func TestFollowedStreamEndsOnlyWithoutAWeakQuorum(t *testing.T) {
 		require.Equal(t, strings.Contains(string(line), `"type":"progress"`), true)
 	}
 	cluster.stopReplica[1]()
+	event := readEvent(t, decoder)
+	require.Equal(t, event.Type, api.EventError)
+	require.Equal(t, strings.Contains(event.Message, "cannot tell whether"), true)
+}
+
+func TestFollowedStreamEndsIfOnlyAStaleReplicaConfirmsThatItIsIdle(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	response := cluster.startPayer().sendRequest(http.MethodGet, "/v1/stream?incoming=true&follow=true", nil)
+	defer response.Body.Close()
+	timeout := time.AfterFunc(30*time.Second, func() { _ = response.Body.Close() })
+	defer timeout.Stop()
+	decoder := jsontext.NewDecoder(response.Body)
+	head := cluster.chain.GetLastSequence()
+	for progress := (api.StreamEvent{}); progress.NextSequence <= head; {
+		require.NoError(t, json.UnmarshalDecode(decoder, &progress))
+	}
+	cluster.stopReplica[2]()
+	cluster.stopReplica[3]()
+	cluster.hasStaleOwnReplica.Store(true)
+	cluster.firstStored[0].Store(math.MaxUint64)
+	cluster.chain.AppendBlock()
 	event := readEvent(t, decoder)
 	require.Equal(t, event.Type, api.EventError)
 	require.Equal(t, strings.Contains(event.Message, "cannot tell whether"), true)

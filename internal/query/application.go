@@ -58,13 +58,7 @@ func (r *Reader) collectAnswers(ctx context.Context, request Request, isConclusi
 		answers = nil
 		agreementCount = r.getAgreementCount(committee)
 		expectedCount, receivedCount := agreementCount, 0
-		return gatherAnswers(ctx, r.ranking, committee, expectedCount, func(ctx context.Context, replica protocol.MemberID) (answer StateAnswer, _ error) {
-			encoded, err := r.sendQuery(ctx, committee, replica, request)
-			if err == nil {
-				err = protocol.Decode(encoded, &answer)
-			}
-			return answer, err
-		}, func(answer StateAnswer) int {
+		return gatherAnswers(ctx, r.ranking, committee, expectedCount, r.newStateQuery(committee, request), func(answer StateAnswer) int {
 			if data, err := answer.getData(); err == nil {
 				answers = append(answers, data)
 			} else {
@@ -81,6 +75,38 @@ func (r *Reader) collectAnswers(ctx context.Context, request Request, isConclusi
 		err = refusal
 	}
 	return answers, agreementCount, err
+}
+
+// newStateQuery returns a function that sends request to one replica.
+func (r *Reader) newStateQuery(committee *protocol.Committee, request Request) func(context.Context, protocol.MemberID) (StateAnswer, error) {
+	return func(ctx context.Context, replica protocol.MemberID) (answer StateAnswer, _ error) {
+		encoded, err := r.sendQuery(ctx, committee, replica, request)
+		if err == nil {
+			err = protocol.Decode(encoded, &answer)
+		}
+		return answer, err
+	}
+}
+
+// CheckBlockVisibility returns nil once f+1 voters have executed block sequence, so that it can be read, or once so many
+// have not that the others are no quorum. Fewer of those may be cut off from a cluster that continues. payload is any
+// query of the application, of whose answers and refusals only the block counts.
+func (r *Reader) CheckBlockVisibility(ctx context.Context, sequence protocol.Sequence, payload []byte) error {
+	return r.retryAcrossEpochs(func(committee *protocol.Committee) error {
+		agreementCount := r.getAgreementCount(committee)
+		blockingCount := committee.VoterCount() - committee.Quorum() + 1
+		hasExecuted := map[protocol.MemberID]bool{}
+		attempt := r.newStateQuery(committee, Request{Kind: KindApplication, Payload: payload})
+		return gatherRepeatedAnswers(ctx, r.ranking, committee, agreementCount, attempt, func(replica protocol.MemberID, answer StateAnswer) (missingCount int, asksAgain bool) {
+			hasExecuted[replica] = answer.Sequence >= sequence
+			counts := map[bool]int{}
+			for _, isExecuted := range hasExecuted {
+				counts[isExecuted]++
+			}
+			// A replica may execute the block just after its answer.
+			return min(agreementCount-counts[true], blockingCount-counts[false]), len(counts) > 1
+		})
+	})
 }
 
 // QueryAgreedAnswer returns an answer of the application on which f+1 replicas agree, so that a correct replica

@@ -11,3 +11,15 @@ Ending it when no read can be ordered was rejected: during a halt no payment is 
 **Test.** `TestFollowedStreamEndsOnlyWithoutAWeakQuorum`.
 
 **Cost.** An idle stream makes f+1 small queries every 4 s, and a payment that arrives during them waits for their round trip. A cut of over 4 s can end a stream, and one of 8 s does.
+
+## Stale replicas counted as proof
+
+An independent check found the fix incomplete. A replica that is cut off still answers, so streams looked idle on the small side of a 2-4 partition of six replicas, and at a gateway that reached one current and one stale replica of four.
+The check had counted answers, and ignored their heights.
+
+It now passes once f+1 voters have the stream's next block, which can then be read, or once so many lack it that the others are no quorum. That takes two of four voters, and three of six.
+Requiring a quorum was rejected, because it ends streams during a halt. Ending the stream at any higher answer was rejected, because one faulty replica could then end every idle stream.
+`TestFollowedStreamEndsIfOnlyAStaleReplicaConfirmsThatItIsIdle` and `TestBlockVisibilityNeedsItsHoldersOrAMemberOfEveryQuorum` show the fix.
+
+The cost is one more query in each check if the voter count is 3f+3, and an idle stream then also ends if its gateway reaches only f+1 current replicas.
+A Byzantine replica that denies the block still counts, so with stale ones it can keep a partitioned gateway's stream idle.

@@ -56,8 +56,8 @@ type selection struct {
 	existingSequence protocol.Sequence
 	// readHead returns a block that follows every payment that was saved before it was called.
 	readHead func(ctx context.Context) (protocol.Sequence, error)
-	// checkLiveness returns an error if the gateway could not learn of a new block.
-	checkLiveness func(context.Context) error
+	// checkLiveness returns an error if the gateway could not learn of block next.
+	checkLiveness func(ctx context.Context, next protocol.Sequence) error
 }
 
 // stream is one call of GET /v1/stream.
@@ -268,7 +268,7 @@ func (s *stream) run(ctx context.Context) error {
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
 		// A gateway that is cut off times out like one whose cluster is idle.
 		if isIdle {
-			if err := s.checkLiveness(pageContext); err != nil {
+			if err := s.checkLiveness(pageContext, next.Sequence); err != nil {
 				cancel()
 				return err
 			}
@@ -297,14 +297,12 @@ func (s *stream) refreshHead(ctx context.Context) {
 	}
 }
 
-// checkReplicas returns an error unless f+1 replicas that have caught up answer a query. They answer none of a retired key.
-func (s *Server) checkReplicas(ctx context.Context) error {
-	_, err := s.Reader.CollectApplicationAnswers(ctx, payment.AppendReadPosition(nil))
-	// Before payment.AcceptanceVersion, the answer is a refusal.
-	if _, isRefusal := errors.AsType[*query.ApplicationError](err); err == nil || isRefusal {
-		return nil
+// checkReplicas returns an error unless the replicas show whether block next exists. They answer no query of a retired key.
+func (s *Server) checkReplicas(ctx context.Context, next protocol.Sequence) error {
+	if err := s.Reader.CheckBlockVisibility(ctx, next, payment.AppendReadPosition(nil)); err != nil {
+		return fmt.Errorf("this gateway cannot tell whether there are new payments; use another: %w", err)
 	}
-	return fmt.Errorf("this gateway cannot tell whether there are new payments; use another: %w", err)
+	return nil
 }
 
 func (s *stream) newPositionEvent(eventType string, next api.Position) api.StreamEvent {
