@@ -55,12 +55,13 @@ An independent check of the fix found this regression. With 512 addresses that e
 with the most entries, and that was the honest one as soon as it had two. Eviction by age alone would still depend on how fast the others reconnect.
 
 The input pools now evict by age, unless one address has over half of the entries. An entry of a connection without a token lasts at least 1 s, and further connections wait in order.
-Unlike the rejected queue, this one moves: it is at most eight times as long as the pool, which turns over each second. A waiting connection is exempt from the timeouts of a full listener.
-All 160 batches are now answered, also with 700 addresses. Simultaneous connections of one honest caller wait for each other in the same way.
+Unlike the rejected queue, this one moves: it is at most eight times as long as the pool, which turns over each second. A connection is exempt from the timeouts of a full listener while it waits and for 1 s afterwards.
+Without that second, 4,500 addresses, which exceed the connection limit, still closed 1 of 160 batches.
+All 160 batches are now answered, also with 700, 3,000 and 4,500 addresses. Simultaneous connections of one honest caller wait for each other in the same way.
 
 Cost: a flood delays a new connection with over 4 KiB before its token by up to about 8 s. One that needs over 1 s for that input, or sends over 24 KiB before its token, can still be closed during a flood.
 
-Tests: `TestAddressesWithOneEntryEachDoNotDisplaceACallerWithSeveral` and `TestAddressWithMostOfAnInputPoolDisplacesOnlyItself`.
+Tests: `TestAddressesWithOneEntryEachDoNotDisplaceACallerWithSeveral`, `TestAddressWithMostOfAnInputPoolDisplacesOnlyItself` and `TestFullListenerDoesNotEvictAConnectionRightAfterItsWait`.
 
 ## Incomplete headers on admitted connections
 
@@ -70,6 +71,8 @@ An admitted connection needed no pool below 24 KiB, and the limit of 100 fields 
 A lower threshold would put every batch into a pool. It would also miss a header that shares a TLS record with the previous request, or that the poller has read. So the listener follows the state of the
 connection instead, and a read in the middle of a header needs an entry in a pool of its own, whatever the size. A header in one record needs none. net/http has no hook for the start of a header,
 but it sets the deadline of `ReadHeaderTimeout` there, and the tests fail if that changes.
+
+The peak is now 470 to 840 MiB, depending on how the headers arrive.
 
 Cost: about five more uncontended locks for each request that is not polled.
 

@@ -56,6 +56,8 @@ type inputMeter struct {
 	waitContext context.Context
 	cancelWait  context.CancelFunc
 	isWaiting   atomic.Bool
+	// waitEndTime is nil unless a full pool has delayed the connection.
+	waitEndTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// pendingSize counts the bytes that have been read, less those that are known to hold no memory.
@@ -100,15 +102,33 @@ func (m *inputMeter) prepareRead(bufferSize int) (readSize int, _ error) {
 		return 0, errHandshakeTooLarge
 	}
 	if needsEntry {
-		m.isWaiting.Store(true)
-		entry := pool.acquireEntry(m.waitContext, evictedInput{m.connection})
-		m.isWaiting.Store(false)
+		entry := m.waitForEntry(pool)
 		m.update(func() {
 			m.removeEntry()
 			m.entry = entry
 		})
 	}
 	return readSize, nil
+}
+
+func (m *inputMeter) waitForEntry(pool *inputPool) *Entry {
+	m.isWaiting.Store(true)
+	defer m.isWaiting.Store(false)
+	startTime := time.Now()
+	entry := pool.acquireEntry(m.waitContext, evictedInput{m.connection})
+	if time.Since(startTime) >= evictionInterval {
+		m.waitEndTime.Store(new(time.Now()))
+	}
+	return entry
+}
+
+// isDelayed reports whether the connection waits for an entry, or has done so within inputGracePeriod.
+func (m *inputMeter) isDelayed() bool {
+	if m.isWaiting.Load() {
+		return true
+	}
+	endTime := m.waitEndTime.Load()
+	return endTime != nil && time.Since(*endTime) < inputGracePeriod
 }
 
 // update runs change under the mutex, and then leaves a pool that the connection no longer needs.

@@ -52,3 +52,25 @@ func TestAddressWithMostOfAnInputPoolDisplacesOnlyItself(t *testing.T) {
 		require.Equal(t, slow.isRemoved, false)
 	})
 }
+
+func TestFullListenerDoesNotEvictAConnectionRightAfterItsWait(t *testing.T) {
+	f := newInputFixture(t)
+	pair := f.openPair()
+	connection := pair.accepted.(*queuedConnection)
+	connection.entry.host.connectedAt = time.Now().Add(-2 * unknownHostTimeout)
+	require.NoError(t, pair.transfer(smallInputSize))
+	require.Equal(t, f.listener.approveEviction(connection.entry), true)
+
+	synctest.Test(t, func(t *testing.T) {
+		connection.entry.host.connectedAt = time.Now()
+		connection.input.pools.medium = newInputPool(func() int { return 1 }, inputGracePeriod)
+		fillInputPool(t, connection.input.pools.medium, &fakeConnection{})
+		connection.input.waitContext = t.Context()
+		_, err := connection.input.prepareRead(1)
+		require.NoError(t, err)
+		time.Sleep(inputGracePeriod / 2)
+		require.Equal(t, f.listener.approveEviction(connection.entry), false)
+		time.Sleep(inputGracePeriod)
+		require.Equal(t, f.listener.approveEviction(connection.entry), true)
+	})
+}

@@ -103,7 +103,7 @@ func (l *Queueing) Close() error {
 func (l *Queueing) approveEviction(entry *Entry) bool {
 	connection := entry.connection.(*queuedConnection)
 	// The delay is not the caller's, and the full input pool closes other connections meanwhile.
-	if connection.input.isWaiting.Load() {
+	if connection.input.isDelayed() {
 		return false
 	}
 	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > unknownHostTimeout ||
