@@ -169,7 +169,7 @@ func gatherRepeatedAnswers[T any](
 				completions <- completed
 			}()
 		}
-		if slices.ContainsFunc(candidates, func(current *candidate) bool { return current.hasDeferredHedge }) {
+		if slices.ContainsFunc(candidates, func(current *candidate) bool { return current.isRunning && current.hasDeferredHedge }) {
 			reportDownload(ctx)
 		}
 		select {

@@ -14,8 +14,8 @@ import (
 // to stop sending it. So the readers of a participant wait for each other's fetches, and none abandons a download.
 type pageFetch struct {
 	first, last protocol.Sequence
-	// isDownloading means that the bytes of a page have deferred a hedge.
-	isDownloading atomic.Bool
+	// downloadTime is the latest time at which an attempt was running whose bytes had deferred a hedge, or nil.
+	downloadTime atomic.Pointer[time.Time]
 	// done is closed once page or err is set, and the cache has the page.
 	done chan struct{}
 	page *receivedHistory
@@ -24,19 +24,30 @@ type pageFetch struct {
 
 type pageFetchKey struct{}
 
-// reportDownload sets isDownloading of the pageFetch that ctx belongs to, if there is one.
+// reportDownload sets downloadTime of the pageFetch that ctx belongs to, if there is one.
 func reportDownload(ctx context.Context) {
 	if fetch, isFetch := ctx.Value(pageFetchKey{}).(*pageFetch); isFetch {
-		fetch.isDownloading.Store(true)
+		fetch.downloadTime.Store(new(time.Now()))
 	}
 }
 
-// getFetch returns a running fetch whose blocks include first if mayShare is set. Otherwise it registers a new one of the
-// blocks first to last, which the caller must pass to runFetch.
+func (f *pageFetch) isDownloading() bool {
+	downloadTime := f.downloadTime.Load()
+	return downloadTime != nil && time.Since(*downloadTime) < hedgeDelay
+}
+
+// mayServe reports whether a reader of the blocks first to last should wait for the fetch. One of other blocks may never
+// succeed, because some of them are offline, so it counts only while a page arrives.
+func (f *pageFetch) mayServe(first, last protocol.Sequence) bool {
+	return f.first == first && f.last == last || f.first <= first && first <= f.last && f.isDownloading()
+}
+
+// getFetch returns a running fetch that may serve the blocks first to last if mayShare is set. Otherwise it registers a new
+// one, which the caller must pass to runFetch.
 func (l *linkCache) getFetch(first, last protocol.Sequence, mayShare bool) (fetch *pageFetch, isNew bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	index := slices.IndexFunc(l.fetches, func(running *pageFetch) bool { return running.first <= first && first <= running.last })
+	index := slices.IndexFunc(l.fetches, func(running *pageFetch) bool { return running.mayServe(first, last) })
 	if mayShare && index >= 0 {
 		return l.fetches[index], false
 	}
@@ -60,7 +71,7 @@ func (l *linkCache) runFetch(ctx context.Context, fetch *pageFetch, fetchPage fu
 	select {
 	case <-fetch.done:
 	case <-ctx.Done():
-		if fetch.isDownloading.Load() {
+		if fetch.isDownloading() {
 			time.AfterFunc(attemptTimeout, func() { cancel(context.DeadlineExceeded) })
 			return nil, context.Cause(ctx)
 		}
@@ -83,12 +94,16 @@ func (l *linkCache) finishFetch(fetch *pageFetch) {
 	close(fetch.done)
 }
 
-// waitForEntries waits for the end of the fetch, and reports whether it has added entries to the cache.
-func (f *pageFetch) waitForEntries(ctx context.Context) (hasEntries bool, _ error) {
-	select {
-	case <-f.done:
-		return f.err == nil && len(f.page.Entries) > 0, nil
-	case <-ctx.Done():
-		return false, context.Cause(ctx)
+// waitForEntries waits while the fetch may serve the blocks first to last, and reports whether it has added entries to the cache.
+func (f *pageFetch) waitForEntries(ctx context.Context, first, last protocol.Sequence) (hasEntries bool, _ error) {
+	for f.mayServe(first, last) {
+		select {
+		case <-f.done:
+			return f.err == nil && len(f.page.Entries) > 0, nil
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		case <-time.After(hedgeDelay):
+		}
 	}
+	return false, nil
 }

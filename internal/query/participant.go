@@ -145,7 +145,7 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 		fetch, isNew := r.links.getFetch(first, pageEnd, mayShare)
 		if !isNew {
 			var err error
-			if mayShare, err = fetch.waitForEntries(ctx); err != nil {
+			if mayShare, err = fetch.waitForEntries(ctx, first, pageEnd); err != nil {
 				return nil, 0, fmt.Errorf("wait for the member's payments from block %d: %w", first, err)
 			}
 			continue

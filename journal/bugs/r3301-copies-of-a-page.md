@@ -11,4 +11,6 @@
   Now only pages from other members' replicas defer a hedge, a page that is too small for its time demotes its sender, and the wait for a digest counts against nobody (`TestPaddingOfFaultyReplicasDelaysFewReads`).
 - **The participant's case needed a second fix.** Its script still failed in 3 of 4 runs. A trace showed the stream, the sweep and the index each downloading the same page, and abandoning it at their own timeouts of 4 and 10 s while the replica kept sending.
   A participant's readers now wait for a running fetch that includes their first block, and a download outlives its caller. The script then took 7 to 13 s in five runs, with 5 to 9 MB in place of 32 to 58 MB (`TestReadersOfAParticipantShareADownloadThatOutlastsTheirTimeouts`).
+- **A mistake in that fix.** Readers at first waited for any fetch that included their block. An independent check showed that one request for offline history then made every instant payment expire.
+  They now wait for a fetch of other blocks only while its page arrives (`TestFailingReadOfOldBlocksDelaysNoOtherReaderOfAParticipant`).
 - **Cost.** A faulty replica can delay the read of a large page by 2 s in place of 0.4 s. On a thin link, it can also overtake correct senders with a denial, so that they lose their extra time. A page that takes over 2 s is still downloaded twice.

@@ -2,6 +2,7 @@ package queryserver
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -47,5 +48,33 @@ func TestReadersOfAParticipantShareADownloadThatOutlastsTheirTimeouts(t *testing
 		}
 		readers.Wait()
 		require.Equal(t, downloadCount.Load(), 1)
+	})
+}
+
+func TestFailingReadOfOldBlocksDelaysNoOtherReaderOfAParticipant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newParticipantFixture(t)
+		reader := query.NewReader(f.committee, func(ctx context.Context, replica int, payload []byte) ([]byte, error) {
+			var request query.Request
+			if protocol.Decode(payload, &request) == nil && request.First == 1 {
+				return nil, errors.New("block 1 is offline")
+			}
+			return f.handlers[replica].HandleQuery(ctx, getClientKey(sparseMember), payload)
+		}, sparseMember)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		readers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if _, _, err := reader.ReadEntries(ctx, 1, query.HeadSequence); !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("the read of block 1 returned %v, expected context.DeadlineExceeded", err)
+			}
+		})
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		entries, _, err := reader.ReadEntries(ctx, blockCount-sparseInterval, query.HeadSequence)
+		require.NoError(t, err)
+		require.Equal(t, len(entries), 2)
 	})
 }
