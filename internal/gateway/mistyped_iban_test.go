@@ -148,3 +148,12 @@ func TestRetryOfABatchKeepsTheRefusalOfAnAccountThatIsOpenedMeanwhile(t *testing
 	reasons := formatReasons(cluster.submitWithRetries(proxyURL, credit, newPayment("later", "1")))
 	knownbug.ExpectFailure(t, "X3104", func(t testing.TB) { require.Equal(t, strings.HasPrefix(reasons, "unknown_account"), true) })
 }
+
+func TestCancellationIsUncertainIfAGatewayOfV050WouldPayTheIBAN(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.assignBankCode(germanBankCode, "1")
+	cluster.startGateway(1).setSettlementAccount(germanBankCode, getAccountID(1))
+	cancelled := newPayment("p", "1")
+	cancelled.Creditor = shortGermanIBAN
+	cluster.startPayer().requireUncertainCancellation(cancelled)
+}

@@ -23,6 +23,8 @@ A gateway of v0.5.0 can open such an account after a refusal, so not every refus
 names no member, and is otherwise `unknown`. The refusal still has no pin, since its record cannot hold a digest of the account. If the account is opened between two attempts of a batch, the row therefore executes once,
 but after later rows (`TestRetryOfABatchKeepsTheRefusalOfAnAccountThatIsOpenedMeanwhile`, an expected failure).
 
+A further check cancelled a payment to an IBAN of the wrong length, which a gateway of v0.5.0 then paid. That cancellation is now `unknown` (`TestCancellationIsUncertainIfAGatewayOfV050WouldPayTheIBAN`).
+
 **Rejected.** Sending a placeholder in place of the mistyped IBAN would have kept the old answer, but lookups and exports would then show an account that nobody named. A 400 would refuse a whole batch for one row.
 
 **Limit.** An IBAN whose bank code is itself mistyped, or is not mapped yet, is public. A gateway of v0.5.0 still pays an IBAN of the wrong length, also after an upgraded gateway of its member has refused it.

@@ -41,3 +41,14 @@ func mayReachFutureAccount(transfer *api.Payment) bool {
 	}
 	return isOpenable(transfer.Debtor) || transfer.ExpectedCreditorMember != nil && isOpenable(transfer.Creditor)
 }
+
+// hasPayableMistypedIBAN reports whether transfer names an IBAN of the wrong size with valid check digits. The ledger accepts
+// that, so a gateway of v0.5.0 pays it.
+func hasPayableMistypedIBAN(transfer *api.Payment) bool {
+	isPayable := func(accountID string) bool {
+		id := payment.NormalizeAccountID(accountID)
+		_, isMistyped := payment.FindMistypedBankCode(id)
+		return isMistyped && payment.IsValidIBAN(id)
+	}
+	return isPayable(transfer.Debtor) || isPayable(transfer.Creditor)
+}

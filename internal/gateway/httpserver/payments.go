@@ -130,7 +130,7 @@ func (s *Server) executeSingle(ctx context.Context, x *exchange, submitted *tran
 	if err != nil {
 		return err
 	}
-	if x.attempt.IsCancellation && !outcomes[0].IsFinal() && mayReachFutureAccount(transfer) {
+	if x.attempt.IsCancellation && !outcomes[0].IsFinal() && (mayReachFutureAccount(transfer) || hasPayableMistypedIBAN(transfer)) {
 		outcomes[0].Status = api.StatusUnknown
 	}
 	writeBody(x.writer, getOutcomeStatus(&outcomes[0]), &outcomes[0])
