@@ -10,3 +10,4 @@
 - **Cost.** One member holds the participants' money between two steps, and the firms must agree not to pay until the last step.
 - **Moved codes.** An independent check showed that steps 7 and 8 failed after a bank code or a mapping had moved, and that a rejected payout stayed in the holding account unnoticed. The runbook repeated only the last owner of each code,
   although an account or a mapping may be that of an earlier one. It now votes a code to the member that needs it and back, and checks the holding account. [W3013](w3013-mapping-cannot-move.md) has the moved mapping and its tests.
+- **A former member's row.** A further check showed that nobody repeated the first row of a code if its owner had been removed, so step 8 failed with `bank_code_in_use`. It ran the step that the runbook now has.
