@@ -57,7 +57,9 @@ with the most entries, and that was the honest one as soon as it had two. Evicti
 The input pools now evict by age, unless one address has over half of the entries. An entry of a connection without a token lasts at least 1 s, and further connections wait in order.
 Unlike the rejected queue, this one moves: it is at most eight times as long as the pool, which turns over each second. A connection is exempt from the timeouts of a full listener while it waits and for 1 s afterwards.
 Without that second, 4,500 addresses, which exceed the connection limit, still closed 1 of 160 batches.
-All 160 batches are now answered, also with 700, 3,000 and 4,500 addresses. Simultaneous connections of one honest caller wait for each other in the same way.
+A further check showed that the exemption let one address keep the listener full, which delayed every new connection by 7 s. An address without a credential now gets it for only one connection
+(`TestWaitExemptsNoAddressWithSeveralConnectionsAndNoCredential`), and the delay is 0.01 s with one address and 0.45 s with 512. The price is that 4,500 addresses close 150 of the 160 batches again, whose address has no authenticated connection.
+All 160 are answered with 512 addresses. Simultaneous connections of one honest caller wait for each other in the same way.
 
 Cost: a flood delays a new connection with over 4 KiB before its token by up to about 8 s. One that needs over 1 s for that input, or sends over 24 KiB before its token, can still be closed during a flood.
 

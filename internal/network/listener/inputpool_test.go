@@ -74,3 +74,15 @@ func TestFullListenerDoesNotEvictAConnectionRightAfterItsWait(t *testing.T) {
 		require.Equal(t, f.listener.approveEviction(connection.entry), true)
 	})
 }
+
+func TestWaitExemptsNoAddressWithSeveralConnectionsAndNoCredential(t *testing.T) {
+	f := newInputFixture(t)
+	connection := f.openPair().accepted.(*queuedConnection)
+	f.openPair()
+	connection.input.isWaiting.Store(true)
+	connection.entry.host.connectedAt = time.Now().Add(-2 * unknownHostTimeout)
+	require.Equal(t, f.listener.approveEviction(connection.entry), true)
+	connection.entry.host.wasProtected = true
+	connection.entry.addedAt = time.Now().Add(-2 * authenticationTimeout)
+	require.Equal(t, f.listener.approveEviction(connection.entry), false)
+}

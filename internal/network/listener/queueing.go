@@ -102,8 +102,9 @@ func (l *Queueing) Close() error {
 
 func (l *Queueing) approveEviction(entry *Entry) bool {
 	connection := entry.connection.(*queuedConnection)
-	// The delay is not the caller's, and the full input pool closes other connections meanwhile.
-	if connection.input.isDelayed() {
+	// The delay is not the caller's, and the full input pool closes other connections meanwhile. In a flood every connection
+	// is delayed, so an address without a credential gets the exemption for only one.
+	if connection.input.isDelayed() && (entry.host.wasProtected || entry.host.entryCount == 1) {
 		return false
 	}
 	isApproved := !entry.host.wasProtected && time.Since(entry.host.connectedAt) > unknownHostTimeout ||
