@@ -144,4 +144,5 @@ A wrong guess was that a view change under starvation strands a request until a 
 ## The schedule `p99_slow_uplink` under protocol version 6
 
 The stored schedule failed, with a ratio of 2.18, as soon as new clusters began with version 6. That changes every digest, and no rule of ordering. Of 60 consecutive seeds, 27 show the open bug R15
-under v0.5.0 and 26 under version 6, so the schedule had passed only by its seed. It now names version 5, which also limits the version that its replicas activate, and keeps its bound. An independent check found that the limit was missing at first, so that the run moved to version 6 by itself. `p99_slow_uplink_second_seed` stays the expected failure of R15, under version 6.
+under v0.5.0 and 26 under version 6, so the schedule had passed only by its seed. It now names version 5, which also limits the version that its replicas activate, and repeats the trace of v0.5.0. An independent check found that the limit was missing at first, so that the run moved to version 6 by itself.
+Another found that this seed skips the comparison of the p99 in both releases, because its control is too slow, so its pass is no evidence about R15. `p99_slow_uplink_second_seed` stays the expected failure of R15, under version 6.

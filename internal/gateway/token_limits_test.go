@@ -127,3 +127,23 @@ func TestExpiryEndsATokenAndItsStreams(t *testing.T) {
 	renewed.requireSettled(newPayment("late", "1"))
 	require.Equal(t, expiring.getStatusCode(http.MethodGet, api.MembersPath), http.StatusUnauthorized)
 }
+
+func TestExpiryAnswersAcceptedLinesAndExecutesNoLaterOne(t *testing.T) {
+	runAtPayerAndStandby(t, func(t *testing.T, cluster *scriptedCluster, gateway *caller) {
+		validity := &access.Validity{IssueTime: time.Now().Add(-time.Hour), Expiry: time.Now().Add(3 * time.Second)}
+		expiring := gateway.newRestrictedCaller("expiring", access.Restrictions{Validity: validity})
+		stream := expiring.openRawStream("")
+		cluster.withholdPayment("accepted")
+		stream.writeText(encodeLines(newPayment("accepted", "1")))
+		cluster.waitForWithheldRequest()
+		time.Sleep(time.Until(validity.Expiry.Add(500 * time.Millisecond)))
+		_, _ = io.WriteString(stream.body, encodeLines(newPayment("line", "1"))) // The stream may have ended.
+		expiring.requireError(http.MethodPost, api.PaymentsPath, newPayment("call", "1"), http.StatusUnauthorized, api.CodeUnauthorized, "")
+		cluster.setScript(nil)
+		cluster.releaseWithheld()
+		stream.requireLines("settled unauthorized")
+		gateway.requireNotFound("/v1/payments/line")
+		gateway.requireNotFound("/v1/payments/call")
+		cluster.requireTotalPaid(100)
+	})
+}

@@ -7,8 +7,6 @@ cover every promise, but that ensures no case. Only two clients open accounts, a
 first payment with 404 or 408, and it makes two attempts at each opening. A case of `final-404` or `final-409` also needs the proxy to hold the right request.
 With the default flags, one of two runs on a busy core had no case of `final-409`, and a run on two shared cores had none of `opened-once`.
 
-`runUntilCovered` now follows a run that breaks no promise but lacks a case by one of twice the duration, with the same seed. The first run is unchanged, a violation in any run
-fails the test at once, and one run must still have every case. The test fails if the fourth lacks one, as it does with `-clients 0`.
-The tests of instant payments, of the Python example and of late copies at v0.4.0 had the same dependence, and use the same function.
+**Failed attempt.** A run that lacked a case was followed by one of twice the duration, up to four. An independent review refused that, because a product fault that makes cases rare would pass too, and it was reverted.
 
-Cost: none if the first run has its cases, and otherwise up to 84 s more of faults.
+**State.** Open, and the test is unchanged. The clients should make a fixed number of attempts at each rare case.

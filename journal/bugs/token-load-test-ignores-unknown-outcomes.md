@@ -10,3 +10,5 @@ The test now compares IDs in place of counts. Each settled payment is in the exp
 The workload and the expiry of 4 s are unchanged. It then passed 6 of 6 runs, most of them on a core shared with 12 busy loops.
 
 It still needs a settled and a refused payment within the 4 s. That failed only when three copies of the test shared one core with 10 busy loops.
+
+An independent review found that the exemption hides two faults: a lost response of an accepted line, and a refused payment that executes. `TestExpiryAnswersAcceptedLinesAndExecutesNoLaterOne` now checks both.

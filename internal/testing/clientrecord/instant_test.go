@@ -25,26 +25,21 @@ func testInstantPromises(t *testing.T, hasParticipants bool) {
 	for offset := range *seedCountFlag {
 		options := Options{Seed: *seedFlag + offset, Binary: getBinary(t), Duration: *durationFlag, HasParticipants: hasParticipants}
 		t.Run(fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
-			runUntilCovered(t, options, func(options Options) []string {
-				options.Directory = createRunDirectory(t, testName, &options)
-				record, err := RunInstant(t.Context(), options, 2**clientsFlag)
-				t.Logf("faults: %v", record.Faults)
-				require.NoError(t, err)
-				for promise, messages := range CheckInstant(record) {
-					t.Errorf("%d violations of %s; the first: %s", len(messages), promise, messages[0])
-				}
-				missingCases := listMissingInstantCases(t, record)
-				if len(missingCases) == 0 {
-					requireCheckFindsCorruption(t, record)
-				}
-				return missingCases
-			})
+			options.Directory = createRunDirectory(t, testName, &options)
+			record, err := RunInstant(t.Context(), options, 2**clientsFlag)
+			t.Logf("faults: %v", record.Faults)
+			require.NoError(t, err)
+			for promise, messages := range CheckInstant(record) {
+				t.Errorf("%d violations of %s; the first: %s", len(messages), promise, messages[0])
+			}
+			requireInstantCases(t, record)
+			requireCheckFindsCorruption(t, record)
 		})
 	}
 }
 
-// listMissingInstantCases returns each way in which a reservation ends that the run has not tested.
-func listMissingInstantCases(t *testing.T, record *InstantRecord) []string {
+// requireInstantCases fails unless the run has tested each way in which a reservation ends.
+func requireInstantCases(t *testing.T, record *InstantRecord) {
 	reservationDays := map[Position]string{}
 	for _, reserved := range slices.Concat(record.Banks[0].Reserved, record.Banks[1].Reserved) {
 		reservationDays[reserved.Position] = reserved.BusinessDay
@@ -60,7 +55,11 @@ func listMissingInstantCases(t *testing.T, record *InstantRecord) []string {
 	}
 	counts["pacs.002"] = len(record.Banks[0].MessageOutcomes) + len(record.Banks[1].MessageOutcomes)
 	t.Logf("%d payments; reservations by outcome: %v", len(record.Banks[0].Followed), counts)
-	return listMissingCases(counts, "settled ", "rejected rejected_by_payee", "rejected expired", "across a close", "pacs.002")
+	for _, name := range []string{"settled ", "rejected rejected_by_payee", "rejected expired", "across a close", "pacs.002"} {
+		if counts[name] == 0 {
+			t.Fatalf("the run has no case of %q", name)
+		}
+	}
 }
 
 // requireCheckFindsCorruption breaks each promise in a copy of record, which has a settled payment.

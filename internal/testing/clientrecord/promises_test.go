@@ -29,16 +29,16 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if builds == (Builds{}) {
 				options.Clients = append(options.Clients, slices.Repeat([]ClientKind{ISO20022Client}, (*clientsFlag+2)/3)...)
 			}
-			runSeeds(t, options, func(t *testing.T, record *Record) []string {
+			runSeeds(t, options, func(t *testing.T, record *Record) {
 				result := checkPromises(t, record)
 				if !builds.Upgrades {
 					require.Equal(t, record.ProtocolVersion < int(protocol.MaxVersion), builds.ReleasedReplicaCount > 0)
 				}
-				var names []string
 				for _, promise := range promises {
-					names = append(names, promise.name)
+					if result.CaseCounts[promise.name] == 0 {
+						t.Errorf("the run has no case of the promise %s", promise.name)
+					}
 				}
-				return listMissingCases(result.CaseCounts, names...)
 			})
 		})
 	}
@@ -49,7 +49,7 @@ func TestPythonExampleUnderFaults(t *testing.T) {
 		t.Skip(err)
 	}
 	options := Options{Clients: slices.Repeat([]ClientKind{NewPythonClient("../../../examples/python/pay.py")}, *clientsFlag)}
-	runSeeds(t, options, func(t *testing.T, record *Record) []string {
+	runSeeds(t, options, func(t *testing.T, record *Record) {
 		checkPromises(t, record)
 		reasonCounts := map[string]int{}
 		for _, report := range record.Reports {
@@ -59,9 +59,9 @@ func TestPythonExampleUnderFaults(t *testing.T) {
 			}
 		}
 		t.Logf("outcomes by reason: %v", reasonCounts)
+		require.Equal(t, reasonCounts[reasonCancelled] > 0, true)
 		for _, exchange := range record.Exchanges {
 			require.Equal(t, len(exchange.RequestHeader), 0)
 		}
-		return listMissingCases(reasonCounts, reasonCancelled)
 	})
 }

@@ -63,28 +63,8 @@ func listHTTPClients() []ClientKind {
 	return slices.Repeat([]ClientKind{PlainClient, RedirectClient, FenceClient}, *clientsFlag)
 }
 
-// runUntilCovered calls run, and again with twice the Options.Duration while it returns missing cases. The number of
-// cases in a run depends on the CPU time that it gets. A run that has failed the test is never followed by another.
-func runUntilCovered(t *testing.T, options Options, run func(Options) (missingCases []string)) {
-	const maxRunCount = 4
-	for range maxRunCount {
-		missingCases := run(options)
-		if len(missingCases) == 0 || t.Failed() {
-			return
-		}
-		t.Logf("the run of %v has no case of %q", options.Duration, missingCases)
-		options.Duration *= 2
-	}
-	t.Errorf("each of %d runs has missing cases, expected a run with none", maxRunCount)
-}
-
-// listMissingCases returns the names that have no count in caseCounts.
-func listMissingCases(caseCounts map[string]int, names ...string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return caseCounts[name] > 0 })
-}
-
-// runSeeds calls checkRecord with the records of each seed; see runUntilCovered. A failed run keeps its record and logs.
-func runSeeds(t *testing.T, options Options, checkRecord func(*testing.T, *Record) (missingCases []string)) {
+// runSeeds calls checkRecord with the record of each seed. A failed run keeps its record and logs.
+func runSeeds(t *testing.T, options Options, checkRecord func(*testing.T, *Record)) {
 	t.Parallel()
 	testName := t.Name()
 	options.Binary = getBinary(t)
@@ -92,18 +72,16 @@ func runSeeds(t *testing.T, options Options, checkRecord func(*testing.T, *Recor
 	for offset := range *seedCountFlag {
 		options.Seed = *seedFlag + offset
 		t.Run(fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
-			runUntilCovered(t, options, func(options Options) []string {
-				options.Directory = createRunDirectory(t, testName, &options)
-				record, err := Run(t.Context(), options)
-				t.Cleanup(func() {
-					if t.Failed() {
-						require.NoError(t, record.Save(filepath.Join(options.Directory, "record.json")))
-						t.Logf("faults: %v", record.Faults)
-					}
-				})
-				require.NoError(t, err)
-				return checkRecord(t, record)
+			options.Directory = createRunDirectory(t, testName, &options)
+			record, err := Run(t.Context(), options)
+			t.Cleanup(func() {
+				if t.Failed() {
+					require.NoError(t, record.Save(filepath.Join(options.Directory, "record.json")))
+					t.Logf("faults: %v", record.Faults)
+				}
 			})
+			require.NoError(t, err)
+			checkRecord(t, record)
 		})
 	}
 }
@@ -126,14 +104,11 @@ func TestCheckFindsLateCopiesAtReleasedGateways(t *testing.T) {
 		Builds:        Builds{ReleasedReplicaCount: replicaCount, ReleasedGatewayCount: gatewayCount},
 		Clients:       listHTTPClients(),
 	}
-	runSeeds(t, options, func(t *testing.T, record *Record) []string {
+	runSeeds(t, options, func(t *testing.T, record *Record) {
 		record.UpgradeTime = 0
 		violationCount := len(Check(record).Violations[PromiseFinalAbsence])
 		t.Logf("%d violations of %s", violationCount, PromiseFinalAbsence)
-		if violationCount == 0 {
-			return []string{"a violation of " + PromiseFinalAbsence}
-		}
-		return nil
+		require.Equal(t, violationCount > 0, true)
 	})
 }
 
