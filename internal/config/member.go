@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
+	"unicode/utf8"
 )
 
 const (
@@ -20,9 +21,12 @@ const (
 	descriptorVersion = 1
 )
 
+// The patterns do not count, because compiling such repetitions took 5 ms of every start.
+const maxNameLength, maxHostNameSize = 64, 253
+
 var (
-	namePattern     = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN .,&'()_-]{0,63}$`)
-	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9_.-]{0,252})$`)
+	namePattern     = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN .,&'()_-]*$`)
+	hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 )
 
 // Member is what a member firm publishes about itself.
@@ -101,7 +105,7 @@ func (m Member) validate() error {
 }
 
 func validateName(name string) error {
-	if !namePattern.MatchString(name) {
+	if !namePattern.MatchString(name) || utf8.RuneCountInString(name) > maxNameLength {
 		return fmt.Errorf("name is %q, expected 1 to 64 letters, digits, spaces or .,&'()_- starting with a letter or digit", name)
 	}
 	return nil
@@ -113,7 +117,7 @@ func ValidateAddress(field, address string) error {
 	if err != nil {
 		return fmt.Errorf("%s is %q, expected host:port", field, address)
 	}
-	if _, err := netip.ParseAddr(host); err != nil && !hostNamePattern.MatchString(host) {
+	if _, err := netip.ParseAddr(host); err != nil && (!hostNamePattern.MatchString(host) || len(host) > maxHostNameSize) {
 		return fmt.Errorf("%s has host %q, expected a host name or an IP address", field, host)
 	}
 	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 {
