@@ -2,9 +2,11 @@ package payment
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"strconv"
+	"unsafe"
 )
 
 const (
@@ -18,10 +20,22 @@ const (
 	serialInverseFactor = 1_536_909
 )
 
-// ibanTemplates have b or B for a digit or letter of the bank code, and n or N for a random digit or
-// letter. The serial digits follow.
-var ibanTemplates = [...]string{
-	"DE00bbbbbbbbn", "FR00bbbbbnnnnnnnnn", "IT00Nbbbbbnnnnnnnn", "ES00bbbbnnnnnnn", "NL00BBBBn", "AT00bbbbbnn", "PT00bbbbnnnnnnnn",
+// ibanTemplate describes a BBAN: an optional random letter, the bank code, random digits and the serial digits.
+type ibanTemplate struct {
+	country                                                   [2]byte
+	letterCount, bankCodeKind, bankCodeSize, randomDigitCount uint8
+}
+
+const numericBankCode, alphabeticBankCode = 0, 1
+
+var ibanTemplates = [...]ibanTemplate{
+	{[2]byte{'D', 'E'}, 0, numericBankCode, 8, 1},
+	{[2]byte{'F', 'R'}, 0, numericBankCode, 5, 9},
+	{[2]byte{'I', 'T'}, 1, numericBankCode, 5, 8},
+	{[2]byte{'E', 'S'}, 0, numericBankCode, 4, 7},
+	{[2]byte{'N', 'L'}, 0, alphabeticBankCode, 4, 1},
+	{[2]byte{'A', 'T'}, 0, numericBankCode, 5, 2},
+	{[2]byte{'P', 'T'}, 0, numericBankCode, 4, 8},
 }
 
 // AccountGenerator computes the opening accounts of a cluster that was initialized with an account
@@ -40,34 +54,65 @@ func (g AccountGenerator) IsTrialAccount(index int) bool {
 
 // AppendID appends the ID of the account at index.
 func (g AccountGenerator) AppendID(buffer []byte, index int) []byte {
-	if g.IsTrialAccount(index) {
-		return AppendGeneratedID(buffer, index)
+	var ids [1]PaddedAccountID
+	g.GenerateIDs(ids[:], index)
+	return append(buffer, ids[0].Text[:ids[0].Size]...)
+}
+
+// PaddedAccountID is an account ID of Size bytes, and zeros.
+type PaddedAccountID struct {
+	Size byte
+	Text [MaxAccountIDSize]byte
+}
+
+// GenerateIDs sets ids to those of the accounts from firstIndex on. It adds the check digits in a second pass, because
+// reading an ID right after its parts were stored stalls the processor.
+func (g AccountGenerator) GenerateIDs(ids []PaddedAccountID, firstIndex int) {
+	clear(ids)
+	for ; len(ids) > 0 && g.IsTrialAccount(firstIndex); ids, firstIndex = ids[1:], firstIndex+1 {
+		ids[0].Size = byte(len(AppendGeneratedID(ids[0].Text[:0], firstIndex)))
 	}
+	for offset := range ids {
+		ids[offset].Size = byte(g.writeRealisticID(&ids[offset].Text, firstIndex+offset))
+	}
+	for offset := range ids {
+		id := &ids[offset].Text
+		remainder, _ := getNumericRemainder(unsafe.String(&id[0], ids[offset].Size))
+		id[2], id[3] = '0'+byte(98-remainder)/10, '0'+byte(98-remainder)%10
+	}
+}
+
+// writeRealisticID writes the ID of the account at index with the check digits 00, and returns its size.
+func (g AccountGenerator) writeRealisticID(id *[MaxAccountIDSize]byte, index int) int {
 	// The factor has no divisor in common with 10 or 26, so 10,000 members have distinct codes.
 	bankCode := 37_040_044 + 48_271_393*uint64(GetGeneratedOwner(index, g.MemberCount))
-	random, start := rand.NewPCG(uint64(index), 1).Uint64(), len(buffer)
-	template := ibanTemplates[random>>56%uint64(len(ibanTemplates))]
-	buffer = append(buffer, template[:bbanOffset]...)
-	for _, placeholder := range []byte(template[bbanOffset:]) {
-		switch placeholder {
-		case 'b':
-			buffer, bankCode = append(buffer, '0'+byte(bankCode%10)), bankCode/10
-		case 'B':
-			buffer, bankCode = append(buffer, 'A'+byte(bankCode%26)), bankCode/26
-		case 'n':
-			buffer, random = append(buffer, '0'+byte(random%10)), random/10
-		case 'N':
-			buffer, random = append(buffer, 'A'+byte(random%26)), random/26
-		}
-	}
-	buffer = append(buffer, make([]byte, serialDigitCount)...)
-	id, serial := buffer[start:], uint64(index)*serialFactor
-	for offset := range serialDigitCount {
-		id[len(id)-1-offset], serial = '0'+byte(serial%10), serial/10
-	}
-	check := byte(98 - getIBANRemainder(string(id)))
-	id[2], id[3] = '0'+check/10, '0'+check%10
-	return buffer
+	random, serial := rand.NewPCG(uint64(index), 1).Uint64(), uint64(index)*serialFactor%serialModulus
+	template := &ibanTemplates[random>>56%uint64(len(ibanTemplates))]
+	// Each part is written at its largest size, and the next part overwrites its excess, since a branch on the template would be mispredicted.
+	order := binary.LittleEndian
+	id[0], id[1], id[2], id[3], id[bbanOffset] = template.country[0], template.country[1], '0', '0', 'A'+byte(random%26)
+	size := bbanOffset + int(template.letterCount)
+	bankCodes := [...]uint64{numericBankCode: formatReversedDigits(bankCode), alphabeticBankCode: formatReversedLetters(bankCode)}
+	order.PutUint64(id[size:], bankCodes[template.bankCodeKind])
+	size += int(template.bankCodeSize)
+	random = [...]uint64{random, random / 26}[template.letterCount]
+	order.PutUint64(id[size:], formatReversedDigits(random))
+	id[size+8] = '0' + byte(random/1e8%10)
+	size += int(template.randomDigitCount)
+	id[size] = '0' + byte(serial/1e8)
+	order.PutUint64(id[size+1:], formatEightDigits(serial%1e8))
+	return size + serialDigitCount
+}
+
+// formatReversedDigits returns the eight lowest digits of number as a little-endian word, the lowest first.
+func formatReversedDigits(number uint64) uint64 {
+	return bits.ReverseBytes64(formatEightDigits(number % 1e8))
+}
+
+// formatReversedLetters is formatReversedDigits for four letters.
+func formatReversedLetters(number uint64) uint64 {
+	low := uint32(number % (26 * 26 * 26 * 26))
+	return 'A'*lowBits + uint64(low%26|low/26%26<<8|low/(26*26)%26<<16|low/(26*26*26)<<24)
 }
 
 // FindIndex is the inverse of AppendID.

@@ -100,10 +100,7 @@ func loadWord(text string, offset int) uint64 {
 }
 
 // areDigits reports whether all characters of word are decimal digits.
-func areDigits(word uint64) bool {
-	word ^= '0' * lowBits
-	return (word|(word+(0x7f-9)*lowBits))&(0x80*lowBits) == 0
-}
+func areDigits(word uint64) bool { return findNonDigits(word^'0'*lowBits) == 0 }
 
 // parseEightDigits returns the number of a word that satisfies areDigits.
 func parseEightDigits(word uint64) uint64 {
@@ -121,7 +118,13 @@ func HasIBANFormat(id string) bool {
 // IsValidIBAN reports whether id is an IBAN in electronic form with valid check digits. The check
 // digits 00, 01 and 99 are invalid: they would be second spellings of 97, 98 and 02.
 func IsValidIBAN(id string) bool {
-	return hasIBANSyntax(id) && getIBANRemainder(id) == 1 && id[2:bbanOffset] >= "02" && id[2:bbanOffset] <= "98"
+	remainder, isNumeric := getNumericRemainder(id)
+	if !isNumeric && hasIBANSyntax(id) {
+		remainder = getIBANRemainder(id)
+	} else if !isNumeric {
+		return false
+	}
+	return remainder == 1 && (id[2]-'0')*10+(id[3]-'0')-2 <= 98-2
 }
 
 // HasWrongCheckDigits reports whether id is meant as an IBAN but is not a valid one. No account can be
@@ -144,6 +147,20 @@ func AppendBankCode(buffer []byte, iban string) []byte {
 	}
 	format := getIBANFormat(iban[:2])
 	return append(append(buffer, iban[:2]...), iban[bbanOffset+format.bankCodeOffset:][:format.bankCodeSize]...)
+}
+
+// BankCodeKey is equal for two IBANs exactly if their bank codes are.
+type BankCodeKey struct{ Low, High uint64 }
+
+// GetBankCodeKey takes a valid IBAN. Unlike AppendBankCode, it has no branch on the size of the code.
+func GetBankCodeKey(iban string) BankCodeKey {
+	format := getIBANFormat(iban[:2])
+	// No code has more than nine characters, so its last one and the first eight cover it.
+	code := iban[bbanOffset+format.bankCodeOffset:]
+	return BankCodeKey{
+		Low:  loadWord(code, 0) & (1<<(8*uint(format.bankCodeSize)) - 1),
+		High: uint64(iban[0]) | uint64(iban[1])<<8 | uint64(code[format.bankCodeSize-1])<<16,
+	}
 }
 
 // IsValidBankCode reports whether GetBankCode can return code.

@@ -22,7 +22,10 @@ func TestIBANChecksEqualTheirDefinitions(t *testing.T) {
 		id := string(changed[:len(changed)-random.IntN(2)*random.IntN(len(changed)+1)])
 		require.Equal(t, mayNeedNormalization(id), strings.ContainsFunc(id, func(character rune) bool { return character <= ' ' || character >= 'a' }))
 		require.Equal(t, hasIBANSyntax(id), syntax.MatchString(id))
+		numericRemainder, isNumeric := getNumericRemainder(id)
+		require.Equal(t, isNumeric, syntax.MatchString(id) && strings.Trim(id[accountNumberOffset:], "0123456789") == "")
 		if !hasIBANSyntax(id) {
+			require.Equal(t, IsValidIBAN(id), false)
 			continue
 		}
 		var digits []byte
@@ -31,5 +34,7 @@ func TestIBANChecksEqualTheirDefinitions(t *testing.T) {
 		}
 		number, _ := new(big.Int).SetString(string(digits), 10)
 		require.Equal(t, getIBANRemainder(id), number.Mod(number, big.NewInt(97)).Uint64())
+		require.Equal(t, !isNumeric || numericRemainder == number.Uint64(), true)
+		require.Equal(t, IsValidIBAN(id), number.Uint64() == 1 && id[2:bbanOffset] >= "02" && id[2:bbanOffset] <= "98")
 	}
 }

@@ -5,11 +5,14 @@ import "strings"
 // maxMistypedSizeDifference is the number of characters that a mistyped IBAN may have more or fewer than those of its country.
 const maxMistypedSizeDifference = 4
 
+// IsCorrectIBAN reports whether id is a valid IBAN and has its country's size.
+func IsCorrectIBAN(id string) bool { return IsValidIBAN(id) && getSizeDifference(id) == 0 }
+
 // FindMistypedBankCode returns the bank code of the normalized id if that is recognizably an IBAN, but is not a correct one: it has
 // wrong check digits, another size than its country's, punctuation or the prefix IBAN. It is no rule of the ledger, which accepts
 // an IBAN of any size whose check digits match.
 func FindMistypedBankCode(id string) (bankCode string, isMistyped bool) {
-	if IsValidIBAN(id) && getSizeDifference(id) == 0 {
+	if IsCorrectIBAN(id) {
 		return "", false
 	}
 	compact := strings.Map(func(character rune) rune {

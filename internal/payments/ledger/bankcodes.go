@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -122,7 +123,7 @@ func (o accountOwners) getOwner(account uint32) int {
 	return o.directory.getOwner(o.table.records.getRecord(int(account)))
 }
 
-// addAccounts counts the accounts of added, which follow all that are counted.
+// addAccounts counts the accounts of added, whose first follows the first that is counted.
 func (u *bankCodeUse) addAccounts(added bankCodeUse, owners accountOwners) {
 	if u.AccountCount == 0 {
 		u.FirstAccount = added.FirstAccount
@@ -140,50 +141,21 @@ func (t *bankCodeTable) countAccount(id string, account int, owners accountOwner
 	}
 }
 
-// bankCodePage is the part of a bankCodeTable that one page of records implies.
-type bankCodePage struct {
-	uses        map[paddedBankCode]bankCodeUse
-	hasOtherIDs bool
-}
-
 // scanBankCodes returns the table of the existing accounts.
 func (o accountOwners) scanBankCodes() (scanned bankCodeTable) {
-	pages := make([]bankCodePage, countPages(o.table.accountCount, recordsPerPage))
-	_ = runTasks(len(pages), func(page int) error {
-		pages[page] = o.scanBankCodePage(page)
-		return nil
-	})
+	summary := o.table.summarizeAccounts()
+	o.table.summary = nil // No later version needs it.
+	scanned.hasOtherIDs = summary.firstOtherAccount < min(o.directory.firstOpenedAccount, summary.accountCount)
+	slices.SortFunc(summary.groups, func(a, b accountGroup) int { return cmp.Compare(a.firstAccount, b.firstAccount) })
 	uses := map[paddedBankCode]bankCodeUse{}
-	for _, page := range pages {
-		scanned.hasOtherIDs = scanned.hasOtherIDs || page.hasOtherIDs
-		for code, pageUse := range page.uses {
-			use := uses[code]
-			use.Code = code
-			use.addAccounts(pageUse, o)
-			uses[code] = use
-		}
+	for _, group := range summary.groups {
+		code := padBankCodeOf(o.table.getNormalizedID(group.firstAccount))
+		use := uses[code]
+		use.Code = code
+		use.addAccounts(bankCodeUse{AccountCount: uint8(min(group.accountCount, severalAccountsCount)), FirstAccount: group.firstAccount}, o)
+		uses[code] = use
 	}
 	scanned.uses = slices.SortedFunc(maps.Values(uses), compareUses)
-	return scanned
-}
-
-func (o accountOwners) scanBankCodePage(page int) bankCodePage {
-	scanned := bankCodePage{uses: map[paddedBankCode]bankCodeUse{}}
-	for offset := range countPageAccounts(o.table.accountCount, recordsPerPage, page) {
-		account := page*recordsPerPage + offset
-		id := payment.NormalizeAccountID(string(o.table.records.getRecord(account).getID()))
-		if !payment.IsValidIBAN(id) {
-			scanned.hasOtherIDs = scanned.hasOtherIDs || account < o.directory.firstOpenedAccount
-			continue
-		}
-		code := padBankCodeOf(id)
-		previous := scanned.uses[code]
-		use := previous
-		use.addAccounts(bankCodeUse{AccountCount: 1, FirstAccount: uint32(account)}, o)
-		if use != previous {
-			scanned.uses[code] = use
-		}
-	}
 	return scanned
 }
 

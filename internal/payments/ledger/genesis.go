@@ -98,6 +98,9 @@ func (chunks fileSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte, err
 	return buffer[:len(buffer)+size], nil
 }
 
+// generatedGroupSize IDs are generated at once. It divides recordsPerPage.
+const generatedGroupSize = 128
+
 // generatedSource is an application.Source that computes the generated accounts.
 type generatedSource struct{ Config }
 
@@ -117,10 +120,14 @@ func (source generatedSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte
 		}
 		return buffer, nil
 	}
-	var id [payment.MaxAccountIDSize]byte
-	for offset := range countPageAccounts(source.AccountCount, recordsPerPage, page) {
-		account := page*recordsPerPage + offset
-		buffer = appendRecord(buffer, generator.AppendID(id[:0], account), payment.GetGeneratedOwner(account, source.MemberCount))
+	var ids [generatedGroupSize]payment.PaddedAccountID
+	for first := page * recordsPerPage; first < min((page+1)*recordsPerPage, source.AccountCount); first += len(ids) {
+		group, start := ids[:min(len(ids), source.AccountCount-first)], len(buffer)
+		generator.GenerateIDs(group, first)
+		buffer = slices.Grow(buffer, len(group)*recordSize)[:start+len(group)*recordSize]
+		for offset := range group {
+			(*record)(buffer[start+offset*recordSize:]).setAccount(&group[offset], payment.GetGeneratedOwner(first+offset, source.MemberCount))
+		}
 	}
 	return buffer, nil
 }

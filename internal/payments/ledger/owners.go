@@ -89,7 +89,7 @@ func (ledger *Ledger) listBankCodes() *payment.BankCodeListing {
 
 // getFirstAccountID returns the normalized ID of use.FirstAccount.
 func (ledger *Ledger) getFirstAccountID(use bankCodeUse) string {
-	return payment.NormalizeAccountID(string(ledger.table.records.getRecord(int(use.FirstAccount)).getID()))
+	return ledger.table.getNormalizedID(use.FirstAccount)
 }
 
 // queryAccountDigests returns the response to payment.AppendQueryAccountDigests.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/binary"
+	"unsafe"
 
 	"mirova.example/viewsync/payment"
 )
@@ -37,10 +38,19 @@ func isHalfEqual(a, b []byte) bool {
 
 func (r *record) getOwner() int { return int(binary.LittleEndian.Uint16(r[ownerOffset:])) }
 
+// getText returns the ID without a copy. A record never changes.
+func (r *record) getText() string { return unsafe.String(&r[1], r[0]) }
+
+func (r *record) setAccount(id *payment.PaddedAccountID, owner int) {
+	r[0], *(*[payment.MaxAccountIDSize]byte)(r[1:]) = id.Size, id.Text
+	binary.LittleEndian.PutUint16(r[ownerOffset:], uint16(owner))
+}
+
 func appendRecord(page, id []byte, owner int) []byte {
 	var r record
-	r[0] = byte(copy(r[1:ownerOffset], id))
-	binary.LittleEndian.PutUint16(r[ownerOffset:], uint16(owner))
+	var padded payment.PaddedAccountID
+	padded.Size = byte(copy(padded.Text[:], id))
+	r.setAccount(&padded, owner)
 	return append(page, r[:]...)
 }
 

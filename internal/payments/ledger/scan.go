@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"mirova.example/viewsync/payment"
 )
@@ -18,40 +19,17 @@ type accountScan struct {
 
 // scanAccounts gives each bank code to the member that declared it, or else to the owner of its accounts.
 func (t *table) scanAccounts(declaredBankCodes map[string]int) accountScan {
-	pages := make([]accountScan, countPages(t.accountCount, recordsPerPage))
-	_ = runTasks(len(pages), func(page int) error {
-		pages[page] = t.scanPage(page)
-		return nil
-	})
-	scan := accountScan{bankCodeOwners: map[string]int{}}
-	for _, page := range pages {
-		scan.unnormalized = append(scan.unnormalized, page.unnormalized...)
-		for code, owner := range page.bankCodeOwners {
-			scan.addOwner(code, owner) // The order does not matter.
-		}
+	summary := t.summarizeAccounts()
+	scan := accountScan{bankCodeOwners: map[string]int{}, unnormalized: slices.Sorted(slices.Values(summary.unnormalized))}
+	for _, group := range summary.groups {
+		scan.addOwner(payment.GetBankCode(t.getNormalizedID(group.firstAccount)), group.owner) // The order does not matter.
 	}
 	maps.Copy(scan.bankCodeOwners, declaredBankCodes)
 	return scan
 }
 
-func (t *table) scanPage(page int) accountScan {
-	scan := accountScan{bankCodeOwners: map[string]int{}}
-	for offset := range countPageAccounts(t.accountCount, recordsPerPage, page) {
-		account := page*recordsPerPage + offset
-		record := t.records.getRecord(account)
-		id := payment.NormalizeAccountID(string(record.getID()))
-		if id != string(record.getID()) {
-			scan.unnormalized = append(scan.unnormalized, account)
-		}
-		// Most accounts repeat a known code and owner, and need no check of their digits.
-		var buffer [payment.MaxAccountIDSize]byte
-		code := payment.AppendBankCode(buffer[:0], id)
-		owner, exists := scan.bankCodeOwners[string(code)]
-		if (!exists || owner != SeveralOwners && owner != record.getOwner()) && payment.IsValidIBAN(id) {
-			scan.addOwner(string(code), record.getOwner())
-		}
-	}
-	return scan
+func (t *table) getNormalizedID(account uint32) string {
+	return payment.NormalizeAccountID(string(t.records.getRecord(int(account)).getID()))
 }
 
 func (scan *accountScan) addOwner(code string, member int) {

@@ -21,6 +21,8 @@ type table struct {
 	// growth is set while index is being replaced.
 	growth     *indexGrowth
 	keyIndexer keyIndexer
+	// summary is the cache of summarizeAccounts.
+	summary *accountSummary
 	// sequence is the block that is being executed.
 	sequence uint64
 }

@@ -114,3 +114,15 @@ func BenchmarkStart(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkStartWithEmptyDisk generates and hashes the opening accounts, which are the base of a transfer.
+func BenchmarkStartWithEmptyDisk(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		l := newExecutorLedger(30_000_000)
+		debug.FreeOSMemory()
+		b.StartTimer()
+		require.NoError(b, l.LoadGenesis())
+		requireValue(l.Capture().Save(nil))
+	}
+}

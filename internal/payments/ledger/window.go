@@ -58,6 +58,9 @@ func (ledger *Ledger) startWindow(requests []*application.Request) (finish func(
 	if s := ledger.state; s != nil {
 		t := &ledger.table
 		t.advanceGrowth(accountsPerWindow)
+		if s.bankCodes.mappedCount > 0 {
+			s.ibanLikeAccounts.advanceScan(t)
+		}
 		view := accountView{table: table{accountCount: t.accountCount, records: t.records, index: t.index}, directory: s.directory, version: s.version}
 		// Another spelling of an IBAN is found only by its text.
 		if s.version >= versionCancellations && len(s.directory.spellings) == 0 {
