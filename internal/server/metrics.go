@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/network/transport"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/server/admin"
@@ -17,6 +18,8 @@ type counters struct {
 	events           *prometheus.CounterVec
 	messagesByKind   *prometheus.CounterVec
 	receivedMessages [protocol.KindCount]prometheus.Counter
+	durationsByStage *prometheus.HistogramVec
+	stageDurations   [environment.StageCount]prometheus.Observer
 }
 
 func newCounters() *counters {
@@ -27,6 +30,13 @@ func newCounters() *counters {
 		messagesByKind: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "viewsync_received_messages_total", Help: "Decoded messages from peers by kind.",
 		}, []string{"kind"}),
+		durationsByStage: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "viewsync_stage_duration_seconds", Help: "Durations of the stages of blocks and of this replica's batches.",
+			Buckets: prometheus.ExponentialBuckets(0.002, 2, 10),
+		}, []string{"stage"}),
+	}
+	for stage := range environment.StageCount {
+		m.stageDurations[stage] = m.durationsByStage.WithLabelValues(stage.String())
 	}
 	for kind := range protocol.KindCount {
 		m.receivedMessages[kind] = m.messagesByKind.WithLabelValues(kind.String())
@@ -36,9 +46,13 @@ func newCounters() *counters {
 
 func (m *counters) countEvent(name string) { m.events.WithLabelValues(name).Inc() }
 
+func (m *counters) observeStage(stage environment.Stage, duration time.Duration) {
+	m.stageDurations[stage].Observe(duration.Seconds())
+}
+
 func (s *server) listCollectors() []prometheus.Collector {
 	collectors := []prometheus.Collector{
-		s.counters.events, s.counters.messagesByKind,
+		s.counters.events, s.counters.messagesByKind, s.counters.durationsByStage,
 		admin.Collector(s.emitLoop), admin.Collector(s.emitTransport), admin.Collector(s.emitFrontend), admin.Collector(s.emitDisk),
 	}
 	for _, q := range s.loop.queues {

@@ -53,7 +53,7 @@ func (s *server) startNode(fileSystem storage.FileSystem) (err error) {
 		VersionLimit: s.VersionLimit,
 		GetReception: s.transport.GetReception,
 		ClockOrigin:  origin, SaveClockOrigin: func(trusted time.Time) { s.clockOrigin.Store(&trusted) },
-		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent},
+		Observer: node.Observer{OnExecuted: s.OnExecuted, OnReplies: s.routeReplies, OnMark: s.counters.countEvent, OnStage: s.counters.observeStage},
 	})
 	if err != nil {
 		return err

@@ -133,6 +133,7 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
 	weight := getQueueWeight(block.Block)
 	p.executingWeight += weight
 	isAnswering := p.config.IsAnswering()
+	committedAt := p.config.Runtime.Now()
 	var results protocol.BlockResults
 	var replies []protocol.Reply
 	var state State
@@ -148,6 +149,7 @@ func (p *Pipeline) executeBlock(block *protocol.FullBlock) {
 			return
 		}
 		p.executingWeight -= weight
+		p.config.Runtime.RecordStage(environment.StageExecution, committedAt)
 		p.config.OnReplies(replies)
 		p.config.Log.Write(len(results.Data), func(store *storage.Store) { store.AppendResults(state.Sequence, results) })
 		p.setExecuted(state)

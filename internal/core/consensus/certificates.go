@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -46,11 +47,13 @@ func (e *Engine) verifyCertificate(from protocol.MemberID, certificate *protocol
 func (e *Engine) AddCertificate(certificate *protocol.Certificate) {
 	id := certificate.Block
 	if id.Compare(e.getHighestCertifiedID()) > 0 {
+		e.recordStages(environment.StagePrepareCertificate, e.getHighestCertifiedID(), id)
 		e.highestCertificate = certificate
 		e.relayConflictingProposal(id)
 		e.sampleLatency(&e.blockInterval.PrepareLatency, id)
 	}
 	if certificate.Phase == protocol.PhaseCommit {
+		e.recordStages(environment.StageCommitCertificate, e.chain.GetCertifiedID(), id)
 		e.chain.AddCommitCertificate(certificate)
 		e.sampleLatency(&e.blockInterval.CommitLatency, id)
 		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *protocol.Collector[*protocol.Vote]) bool { return key.sequence <= id.Sequence })
@@ -58,6 +61,13 @@ func (e *Engine) AddCertificate(certificate *protocol.Certificate) {
 		maps.DeleteFunc(e.view.proposals, func(sequence protocol.Sequence, _ *proposedBlock) bool { return sequence+4 <= id.Sequence })
 	}
 	e.adoptHighest()
+}
+
+// recordStages ends stage for the proposals above previous, through certified.
+func (e *Engine) recordStages(stage environment.Stage, previous, certified protocol.BlockID) {
+	for sequence := certified.Sequence; sequence > previous.Sequence && e.view.proposals[sequence] != nil; sequence-- {
+		e.runtime.RecordStage(stage, e.view.proposals[sequence].ProposedAt)
+	}
 }
 
 func (e *Engine) addCertifiedBlock(block protocol.CertifiedBlock) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/core/chain"
+	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/mempool"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -146,6 +147,7 @@ func (e *Engine) prepareNextBlock() bool {
 	e.clock.RecordPrepare(id.Rank())
 	e.votes.RecordPrepare(id)
 	entry.preparedAt = e.runtime.Now()
+	e.runtime.RecordStage(environment.StagePrepare, entry.ProposedAt)
 	e.schedule.RecordPrepareQueued()
 	e.persistVotes(func() {
 		e.sendVote(protocol.PhasePrepare, id)

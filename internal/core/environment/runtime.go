@@ -15,6 +15,8 @@ type Runtime struct {
 	Logger           *slog.Logger
 	// OnMark, if set, is called with the name of each rare branch that is reached.
 	OnMark func(name string)
+	// OnStage, if set, is called at the end of each stage.
+	OnStage func(stage Stage, duration time.Duration)
 }
 
 // Mark records that a rare branch was reached, for coverage reports and metrics.

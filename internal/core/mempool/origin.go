@@ -208,6 +208,7 @@ func (o *Origin) sealBatch(requestCount int) *protocol.Batch {
 		o.last.Incarnation = o.lane.committed.Incarnation + 1 + uint64(binary.BigEndian.Uint16(nonce[:]))
 	}
 	o.last.Number++
+	o.runtime.RecordStage(environment.StageBatching, o.queuedAt)
 	item := &Item{Batch: o.identity.NewBatch(o.last, o.queued[:requestCount]), verification: verified}
 	clear(o.queued[:requestCount])
 	o.queued = o.queued[requestCount:]
@@ -229,6 +230,7 @@ func (o *Origin) HandleCommit(ref *protocol.BatchRef) {
 	case ref.Origin != o.identity.Self:
 	case len(o.unordered) > 0 && o.unordered[0].Digest == ref.Digest:
 		o.timing.RecordOwnCommit(int(ref.Weight))
+		o.runtime.RecordStage(environment.StageOrdering, o.unordered[0].receivedAt)
 		if o.deliveredCount == 0 {
 			o.recordDelivery()
 		}

@@ -75,6 +75,8 @@ type Observer struct {
 	OnReplies func(replies []protocol.Reply)
 	// OnMark runs on the loop with the name of each rare branch that is reached.
 	OnMark func(name string)
+	// OnStage runs on the loop at the end of each stage of a batch or block.
+	OnStage func(stage environment.Stage, duration time.Duration)
 }
 
 // Node is one replica. Its methods are called on the loop, except where noted.

@@ -53,6 +53,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 		callback()
 		n.advance()
 	})
+	n.runtime.OnStage = config.Observer.OnStage
 	n.runtime.IsClockUnchecked = n.clock.isUnchecked
 	if user, isUser := config.Application.(application.PreciseTimeUser); isUser {
 		n.runtime.NeedsPreciseTime = user.NeedsPreciseTime

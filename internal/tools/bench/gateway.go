@@ -61,6 +61,8 @@ type gatewaySender struct {
 	share float64
 	// shardCount is Options.ShardCount.
 	shardCount int64
+	// connectionLimit is Options.ConnectionLimit.
+	connectionLimit int64
 
 	// Each worker has one connection.
 	workers     sync.WaitGroup
@@ -101,6 +103,7 @@ func (g *Generator) openMemberSender(ctx context.Context, member int, sender **g
 	}
 	(*sender).shedsLoad, (*sender).isInstant = g.options.ShedsLoad, g.options.IsInstant
 	(*sender).shardCount = int64(g.options.ShardCount)
+	(*sender).connectionLimit = int64(g.options.ConnectionLimit)
 	if !g.options.UsesPaymentStreams {
 		return nil
 	}
@@ -156,6 +159,9 @@ func (s *gatewaySender) Close() {
 func (*gatewaySender) getStatistics() client.Statistics { return client.Statistics{} }
 
 func (s *gatewaySender) getConnectionLimit() int64 {
+	if s.connectionLimit > 0 {
+		return s.connectionLimit
+	}
 	limit := min(max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections)
 	limit = min(limit*s.shardCount, sharedConnections)
 	if s.isInstant {

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/client"
@@ -50,6 +51,8 @@ type Options struct {
 	// IsInstant, with UsesGateways, offers the instant load: each payment has party details, a deadline and the acceptance of a
 	// payee, which the generator also plays for each member that it sends as.
 	IsInstant bool
+	// ConnectionLimit, with UsesGateways and unless 0, replaces the default limit of connections to each gateway.
+	ConnectionLimit int
 	// ShedsLoad, with UsesGateways, refuses a request for which no connection is free. Otherwise the request waits.
 	ShedsLoad bool
 	// MovesRealMoney allows payments in a cluster that is not a trial cluster.
@@ -64,6 +67,9 @@ type Options struct {
 
 	// HistoryPath, if set, names the history file to write.
 	HistoryPath string
+	// PhaseEnds, in ascending order, divides the requests by their due times since the start of the load.
+	// The result file has the latencies of each phase.
+	PhaseEnds []time.Duration
 	// OnRecord, if set, sees every finished request, one at a time. It must be quick.
 	OnRecord func(*history.Record)
 	// OnProgress, if set, is called every second from Start to Finish.
@@ -103,6 +109,10 @@ func (o *Options) validate() error {
 		return errors.New("a payment stream is an endpoint of a gateway; add --gateways or omit --stream")
 	case o.IsInstant && (!o.UsesGateways || o.UsesPaymentStreams):
 		return errors.New("the instant load needs HTTP calls that wait independently; add --gateways and omit --stream, or omit --instant")
+	case o.ConnectionLimit < 0:
+		return fmt.Errorf("connection limit is %d, expected at least 1, or 0 for the default", o.ConnectionLimit)
+	case !slices.IsSorted(o.PhaseEnds):
+		return fmt.Errorf("phase ends are %v, expected an ascending order", o.PhaseEnds)
 	case o.OpenTimeout <= 0 || o.DrainTimeout <= 0:
 		return fmt.Errorf("open timeout is %v and drain timeout is %v, expected both to be positive", o.OpenTimeout, o.DrainTimeout)
 	}

@@ -31,6 +31,7 @@ type recorder struct {
 	latencies        *hdrhistogram.Histogram
 	recentLatencies  *hdrhistogram.Histogram
 	busiestLatencies *hdrhistogram.Histogram
+	phases           *phaseRecorder
 	pendingCount     int64
 	// waitStart is the later of the last save and the moment since which requests are pending.
 	waitStart  int64
@@ -44,6 +45,7 @@ func newRecorder(options *Options, clusterID [32]byte, busiestMember int) (r *re
 	r = &recorder{
 		options: options, busiestMember: uint32(busiestMember), anchor: time.Now(),
 		latencies: newHistogram(), recentLatencies: newHistogram(), busiestLatencies: newHistogram(),
+		phases: newPhaseRecorder(options.PhaseEnds),
 	}
 	if options.HistoryPath != "" {
 		r.writer, err = history.Create(options.HistoryPath, clusterID)
@@ -103,6 +105,7 @@ func (r *recorder) finishRequest(record *history.Record, wrongCount int, receive
 		latency := time.Duration(record.Done - record.Due)
 		recordLatency(r.latencies, latency, count)
 		recordLatency(r.recentLatencies, latency, count)
+		r.phases.recordLatency(record.Due, latency, count)
 		if record.Member == r.busiestMember {
 			recordLatency(r.busiestLatencies, latency, count)
 		}
@@ -143,7 +146,7 @@ func (r *recorder) finish() (result *Result, err error) {
 	result = &Result{
 		Counts: r.counts, LongestGapMs: toMilliseconds(r.longestGap / 1000),
 		ElapsedSeconds: time.Duration(r.endTime - r.startTime).Seconds(),
-		latencies:      r.latencies, busiestLatencies: r.busiestLatencies,
+		latencies:      r.latencies, busiestLatencies: r.busiestLatencies, phaseHistograms: r.phases.listHistograms(),
 		shards: []int{r.options.Shard}, shardCount: r.options.ShardCount,
 	}
 	result.computeSummary()

@@ -87,6 +87,7 @@ type Result struct {
 
 	latencies        *hdrhistogram.Histogram
 	busiestLatencies *hdrhistogram.Histogram
+	phaseHistograms  [][][2]int64
 	shards           []int
 	shardCount       int
 }
@@ -141,6 +142,8 @@ type resultFile struct {
 	// Histogram lists pairs of a latency in microseconds and its number of instructions.
 	Histogram        [][2]int64 `json:"histogram"`
 	BusiestHistogram [][2]int64 `json:"busiest_histogram"`
+	// PhaseHistograms has a histogram for each of Options.PhaseEnds. A merge omits it.
+	PhaseHistograms [][][2]int64 `json:"phase_histograms,omitempty"`
 }
 
 func listBars(histogram *hdrhistogram.Histogram) (bars [][2]int64) {
@@ -166,7 +169,7 @@ func addBars(histogram *hdrhistogram.Histogram, bars [][2]int64) error {
 func (r *Result) WriteFile(path string) error {
 	file := resultFile{
 		Version: resultFileVersion, Result: *r, Shards: r.shards, ShardCount: r.shardCount,
-		Histogram: listBars(r.latencies), BusiestHistogram: listBars(r.busiestLatencies),
+		Histogram: listBars(r.latencies), BusiestHistogram: listBars(r.busiestLatencies), PhaseHistograms: r.phaseHistograms,
 	}
 	data, err := json.Marshal(file)
 	if err != nil {

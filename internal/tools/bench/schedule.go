@@ -37,6 +37,7 @@ func (g *Generator) Offer(ctx context.Context, load Load) error {
 		}
 		startTime = startTime.Add(delay)
 	}
+	g.recorder.phases.setStart(g.recorder.toUnixNano(startTime))
 	group, ctx := errgroup.WithContext(ctx)
 	g.phaseCount++
 	workerCount := g.getWorkerCount(load.Rate)
