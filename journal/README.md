@@ -136,6 +136,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Realistic load](realistic-load.md)
 - [Benchmarks that resemble use, and delay without netem](comparative-benchmarks.md)
 - [The cost of the load generator](load-generator-cost.md)
+- [Where the time goes](time-table.md)
 - [Single payments and the peak on separate machines](separate-machines.md)
 - [Figures of earlier releases and builds](earlier-figures.md)
 - [Hot paths after protocol version 2](hot-paths.md)
