@@ -134,6 +134,8 @@ func (r *runner) performAction(ctx context.Context, step resolvedStep) error {
 	switch step.Action {
 	case scenario.Kill, scenario.Stop, scenario.Terminate, scenario.Start, scenario.Pause, scenario.Resume:
 		return r.signalReplicas(step.Action, step.ids, step.RejoinTarget.Duration)
+	case scenario.Stall:
+		return r.stallReplicas(ctx, step)
 	case scenario.Restart:
 		return r.restartReplicas(ctx, step)
 	case scenario.SaveDisk, scenario.RestoreDisk, scenario.EraseDisk, scenario.FlipBits, scenario.TruncateFile:
@@ -315,6 +317,17 @@ func (r *runner) flapLinks(ctx context.Context, step resolvedStep) error {
 			return err
 		}
 		if err := wait.Sleep(ctx, duration); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stallReplicas imitates a host that withholds the cores of a machine.
+func (r *runner) stallReplicas(ctx context.Context, step resolvedStep) error {
+	for range step.Count {
+		r.cluster.Stall(step.Down.Duration, step.ids...)
+		if err := wait.Sleep(ctx, step.Up.Duration); err != nil {
 			return err
 		}
 	}

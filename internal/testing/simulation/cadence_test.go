@@ -19,6 +19,11 @@ type paymentLoad struct {
 	duration   time.Duration
 	// silentCount is the number of voters, every third one, that send no vote and forward no certificate.
 	silentCount int
+	// idleCount is the number of members, the last ones, that send nothing.
+	idleCount int
+	// applyFaults, if set, precedes the warm-up. extraTimeout lengthens the wait for the last payments.
+	applyFaults  func(*Simulation)
+	extraTimeout time.Duration
 }
 
 // paymentCosts is the result of a paymentLoad. The latencies leave out the hop of the replies. The rates are those of a
@@ -73,11 +78,11 @@ func runPaymentLoad(s *Simulation, load paymentLoad) (sent []sentPayments) {
 	for member := range load.size {
 		shareSum += math.Pow(float64(member+1), -skew)
 	}
-	for member := range protocol.MemberID(load.size) {
+	for member := range protocol.MemberID(load.size - load.idleCount) {
 		startGateway(s, member, float64(load.rate)*math.Pow(float64(member+1), -skew)/shareSum, s.Now()+load.duration, &sent)
 	}
 	s.RunFor(load.duration + baseTimeout/10)
-	s.WaitForSavedRequests(baseTimeout)
+	s.WaitForSavedRequests(baseTimeout + load.extraTimeout)
 	return sent
 }
 
@@ -111,6 +116,9 @@ func measurePayments(t testing.TB, load paymentLoad) (costs paymentCosts) {
 		s.RunFor(2 * baseTimeout)
 		for index := range protocol.MemberID(load.silentCount) {
 			s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(3*index + 2))
+		}
+		if load.applyFaults != nil {
+			load.applyFaults(s)
 		}
 		warmUp := load
 		warmUp.duration = baseTimeout
@@ -159,6 +167,16 @@ func TestEachBlockCostsAboutOneWriteToEachPeerAndOneRequestOfEachMember(t *testi
 	}
 }
 
+func (costs paymentCosts) reportMetrics(b *testing.B) {
+	b.ReportMetric(costs.p50.Seconds()*1000, "p50-ms")
+	b.ReportMetric(costs.p99.Seconds()*1000, "p99-ms")
+	b.ReportMetric(costs.writeRate, "writes/s")
+	b.ReportMetric(costs.voteWriteRate, "vote-writes/s")
+	b.ReportMetric(costs.batchRate, "batches/s")
+	b.ReportMetric(costs.requestRate, "requests/s")
+	b.ReportMetric(costs.blockRate, "blocks/s")
+}
+
 // BenchmarkSinglePayments reports simulated times and counts for the standard load; see journal/one-clock.md.
 func BenchmarkSinglePayments(b *testing.B) {
 	disk, fastDisk := Latency{2500 * time.Microsecond, 4 * time.Millisecond}, Latency{100 * time.Microsecond, 300 * time.Microsecond}
@@ -182,13 +200,7 @@ func BenchmarkSinglePayments(b *testing.B) {
 			for b.Loop() {
 				costs = measurePayments(b, load)
 			}
-			b.ReportMetric(costs.p50.Seconds()*1000, "p50-ms")
-			b.ReportMetric(costs.p99.Seconds()*1000, "p99-ms")
-			b.ReportMetric(costs.writeRate, "writes/s")
-			b.ReportMetric(costs.voteWriteRate, "vote-writes/s")
-			b.ReportMetric(costs.batchRate, "batches/s")
-			b.ReportMetric(costs.requestRate, "requests/s")
-			b.ReportMetric(costs.blockRate, "blocks/s")
+			costs.reportMetrics(b)
 		})
 	}
 }

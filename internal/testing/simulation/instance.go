@@ -27,6 +27,7 @@ type instance struct {
 	// clockOffset is the difference between the instance's clock and the simulated time.
 	clockOffset  time.Duration
 	serialQueues [environment.QueueCount]serialQueue
+	eventQueue   eventQueue
 	// lastExecuted is the last block that this instance executed, or 0.
 	lastExecuted protocol.Sequence
 	// recentReplies holds the replies of the latest blocks.
@@ -74,8 +75,9 @@ func (i *instance) receive(sender *process, received packet) {
 		}
 		return
 	}
-	i.runEvent(func() {
+	i.scheduleEvent(func() {
 		s := i.simulation
+		i.chargeMessage()
 		route := uint64(sender.address)<<48 | uint64(i.process.address)<<32
 		s.result.TraceDigest = mixHash(mixHash(s.result.TraceDigest, uint64(s.Now())), route|uint64(received.checksum))
 		s.traceMessage(sender, i.process, received.message)
@@ -103,7 +105,7 @@ func (i *instance) resume() {
 func (i *instance) Now() time.Duration { return i.simulation.Now() + i.clockOffset }
 
 func (i *instance) After(delay time.Duration, callback func()) {
-	i.simulation.After(delay, func() { i.runEvent(callback) })
+	i.simulation.After(delay, func() { i.scheduleEvent(callback) })
 }
 
 func (i *instance) Submit(queue environment.Queue, work, done func()) {
@@ -125,7 +127,7 @@ func (i *instance) Submit(queue environment.Queue, work, done func()) {
 // drawTaskDuration also records when a slowed task and its completion end, which may be after the fault.
 func (i *instance) drawTaskDuration(queue environment.Queue) time.Duration {
 	s := i.simulation
-	duration := s.drawLatency(i.process.queueLatencies[queue])
+	duration := s.drawLatency(i.process.queueLatencies[queue]) + i.drawTaskStall()
 	if duration > defaultQueueLatencies[queue].Max {
 		s.slowTasksEndAt = max(s.slowTasksEndAt, s.Now()+duration+duration/4)
 	}

@@ -155,6 +155,9 @@ func (n *network) transmit(sender, receiver *process, encoded packet) {
 		n.losePacket(sender, receiver, encoded)
 		return
 	}
+	if sender.instance != nil {
+		sender.instance.chargeMessage()
+	}
 	if route.isLimited(sender, receiver, encoded.message.Kind().Class()) {
 		route.transferPacket(sender, receiver, encoded)
 		return

@@ -41,6 +41,8 @@ type process struct {
 	instance                 *instance
 	queueLatencies           [environment.QueueCount]Latency
 	hardware                 hardware
+	processor                Processor
+	processorSetAt           time.Duration
 	route                    Route
 	wallClockError           time.Duration
 	sentBytes, receivedBytes byteCounts

@@ -171,6 +171,18 @@ func (c *Cluster) Resume(ids ...int) {
 	}
 }
 
+// Stall suspends the replicas in ids for duration. Unlike paused ones, they count as running meanwhile.
+func (c *Cluster) Stall(duration time.Duration, ids ...int) {
+	children := c.listProcesses(ids)
+	for _, child := range children {
+		child.sendSignal(syscall.SIGSTOP)
+	}
+	time.Sleep(duration)
+	for _, child := range children {
+		child.sendSignal(syscall.SIGCONT)
+	}
+}
+
 // Close kills every replica.
 func (c *Cluster) Close() {
 	c.Kill(c.ListIDs()...)

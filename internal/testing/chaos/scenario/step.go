@@ -22,6 +22,7 @@ const (
 	Restart      Action = "restart"
 	Pause        Action = "pause"
 	Resume       Action = "resume"
+	Stall        Action = "stall"
 	SaveDisk     Action = "save_disk"
 	RestoreDisk  Action = "restore_disk"
 	EraseDisk    Action = "erase_disk"
@@ -129,6 +130,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	Restart:      {required: []string{"replicas"}},
 	Pause:        {required: []string{"replicas"}},
 	Resume:       {required: []string{"replicas"}},
+	Stall:        {required: []string{"replicas", "down", "up", "count"}},
 	SaveDisk:     {required: []string{"replicas"}},
 	RestoreDisk:  {required: []string{"replicas"}},
 	EraseDisk:    {required: []string{"replicas"}},
