@@ -10,7 +10,7 @@ import (
 
 // pipelinedBatchLimit bounds the requests of Submit that are in flight. Calls that arrive meanwhile
 // share the next request and its signature.
-const pipelinedBatchLimit = 8
+const pipelinedBatchLimit = 64
 
 // submission is one call of Submit.
 type submission struct {

@@ -124,6 +124,7 @@ func newClient(cluster *Cluster, first *credentials, epochs *protocol.Epochs, op
 	c.epochs.Store(epochs)
 	c.replicas.Store(new([]*replica))
 	c.reader = history.NewReader(epochs.GetCommittee(0), c.Query, c.member)
+	c.reader.SetStreamTransport(c.streamQuery)
 	c.reader.AdoptEpochs(epochs)
 	for _, applyOption := range options {
 		applyOption(c)

@@ -19,12 +19,24 @@ type query struct {
 	data []byte
 	err  error
 	done chan struct{}
+	// handlePart, unless it is nil, takes the parts in place of data.
+	handlePart func([]byte) error
 }
 
 // Query sends payload to one replica and returns its answer. The query is not ordered, and the
 // replica may be stale or Byzantine, so the caller must verify the answer. It waits up to a second for the
 // first connection; after that it fails at once with ErrNotConnected if there is none.
 func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]byte, error) {
+	return c.sendQuery(ctx, replicaID, payload, nil)
+}
+
+// streamQuery is a history.StreamTransport.
+func (c *Client) streamQuery(ctx context.Context, replicaID int, payload []byte, handlePart func([]byte) error) error {
+	_, err := c.sendQuery(ctx, replicaID, payload, handlePart)
+	return err
+}
+
+func (c *Client) sendQuery(ctx context.Context, replicaID int, payload []byte, handlePart func([]byte) error) ([]byte, error) {
 	if len(payload) > clientapi.MaxQuerySize {
 		return nil, fmt.Errorf("query has %d bytes, expected at most %d", len(payload), clientapi.MaxQuerySize)
 	}
@@ -45,7 +57,7 @@ func (c *Client) Query(ctx context.Context, replicaID int, payload []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	q := &query{done: make(chan struct{})}
+	q := &query{done: make(chan struct{}), handlePart: handlePart}
 	initialSize := current.getResponseSize()
 	history.ReportReceivedSize(ctx, func() uint64 { return uint64(max(current.getResponseSize()-initialSize, 0)) })
 	id := current.addQuery(q)
@@ -89,6 +101,11 @@ func (c *connection) handleResponse(response *clientapi.Response) {
 	case q == nil:
 	case response.IsError:
 		c.finishQuery(response.ID, &QueryError{Message: string(response.Data)})
+	case q.handlePart != nil:
+		c.otherMessageSize.Add(int64(len(response.Data)))
+		if err := q.handlePart(response.Data); err != nil || response.IsLast {
+			c.finishQuery(response.ID, err)
+		}
 	case c.bufferedSize+len(response.Data) > clientapi.MaxResponseSize:
 		c.finishQuery(response.ID, fmt.Errorf("the incomplete responses of the replica exceed %d bytes", clientapi.MaxResponseSize))
 	default:

@@ -78,6 +78,9 @@ type scriptedCluster struct {
 	staleOpenDay atomic.Pointer[query.StateAnswer]
 	// checkBlockRead, if it is set, reports whether a read of a whole block succeeds.
 	checkBlockRead atomic.Pointer[func(protocol.Sequence) bool]
+	// hasFeed makes a replica publish its blocks to the feeds. refusesReservationQueries hides the lists and outcomes of reservations.
+	hasFeed                   [replicaCount]atomic.Bool
+	refusesReservationQueries atomic.Bool
 
 	mutex    sync.Mutex
 	script   func(*protocol.Request) delivery
@@ -143,7 +146,7 @@ func startScriptedClusterOfVersion(t *testing.T, version protocol.Version, payIn
 			Identity: identity, Source: c.newSource(id), QueryApplication: c.newSource(id).queryApplication,
 			GetLastExecuted: func() (protocol.Sequence, bool) { return c.chain.GetLastSequence(), true },
 		})
-		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: c.filterPolls(handler)})
+		replica, err := frontend.New(frontend.Config{Committee: committee, ReplicaKey: key, Logger: testLogger, Submit: c.orderRequests, HandleQuery: c.filterPolls(handler), FeedSelector: c.ledger})
 		require.NoError(t, err)
 		listener, err := net.Listen("tcp", directory.Self.ClientAddress)
 		require.NoError(t, err)
@@ -192,8 +195,13 @@ func (c *scriptedCluster) orderRequests(requests []*protocol.Request) (int, erro
 }
 
 func (c *scriptedCluster) sendReplies(replies []protocol.Reply) {
-	for _, replica := range c.frontends {
-		replica.HandleReplies(replies)
+	block, _ := querytest.View{Chain: c.chain, HasBlock: func(protocol.Sequence) bool { return true }}.ReadExecutedBlock(c.t.Context(), c.chain.GetLastSequence())
+	for id, replica := range c.frontends {
+		if c.hasFeed[id].Load() {
+			replica.HandleBlock(block, replies)
+		} else {
+			replica.HandleReplies(replies)
+		}
 	}
 }
 

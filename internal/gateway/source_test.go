@@ -60,6 +60,9 @@ func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) que
 	if len(payload) > 0 && (payload[0] == byte(payment.KindQueryOwners) || payload[0] == byte(payment.KindQueryCreditors)) {
 		c.ownerQueryCount.Add(1)
 	}
+	if len(payload) > 0 && payload[0] == byte(payment.KindQueryReservations) && c.refusesReservationQueries.Load() {
+		return query.StateAnswer{IsError: true}
+	}
 	if s.id == 0 {
 		c.pollCount.Add(1)
 	}

@@ -20,9 +20,11 @@ type Transport func(ctx context.Context, replicaID int, payload []byte) ([]byte,
 // context ends. It is safe for concurrent use.
 type Reader struct {
 	transport Transport
-	ranking   *replicaRanking
-	pages     pageBudget
-	epochs    atomic.Pointer[protocol.Epochs]
+	// streamTransport may be nil.
+	streamTransport StreamTransport
+	ranking         *replicaRanking
+	pages           pageBudget
+	epochs          atomic.Pointer[protocol.Epochs]
 	// minimumSequence is the highest argument of RaiseMinimumSequence.
 	minimumSequence atomic.Uint64
 	// confirmedSequence is the highest block of an agreed hash.

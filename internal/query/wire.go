@@ -56,6 +56,8 @@ const (
 	KindLinkedHistoryDigest
 	// KindParticipants asks for a ParticipantPage with at most Listing entries from Index on, from a state not before block First.
 	KindParticipants
+	// KindFeed changes the subscription with ID Listing to the FeedMode in Index. Release v0.5.0 refuses it.
+	KindFeed
 )
 
 // MayEndEarly, as Request.Listing of KindKeyHistory or KindLinkedHistory, lets the replica end the page when it has read

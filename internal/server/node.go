@@ -86,9 +86,9 @@ func (s *server) getSubmitTime() (delay, interval time.Duration) {
 	return delay, interval
 }
 
-func (s *server) routeReplies(replies []protocol.Reply) {
+func (s *server) routeReplies(block protocol.ExecutedBlock, replies []protocol.Reply) {
 	if !s.isForgingReplies() {
-		s.frontend.HandleReplies(replies)
+		s.frontend.HandleBlock(block, replies)
 	}
 }
 

@@ -168,7 +168,9 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	feedSelector, _ := options.Application.(frontend.FeedSelector)
 	s.frontend, err = frontend.New(frontend.Config{
+		FeedSelector: feedSelector, Self: s.identity.Self,
 		Committee: s.identity.Committee, ReplicaKey: key, Logger: s.Logger, Submit: s.submitRequests, GetSubmitTime: s.getSubmitTime,
 		GetParticipants: func() *protocol.Participants { return s.node.Load().Executor().GetParticipants() },
 		HandleQuery: func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {

@@ -71,8 +71,8 @@ type Observer struct {
 	// OnExecuted runs on the execute queue after each block, including those that a start replays from
 	// the log. Sequences jump when a snapshot is installed.
 	OnExecuted func(block *protocol.FullBlock, results protocol.BlockResults, replies []protocol.Reply)
-	// OnReplies runs on the execute queue with the replies of a block, once clients may be answered.
-	OnReplies func(replies []protocol.Reply)
+	// OnReplies runs on the execute queue with each block and its replies, once clients may be answered.
+	OnReplies func(block protocol.ExecutedBlock, replies []protocol.Reply)
 	// OnMark runs on the loop with the name of each rare branch that is reached.
 	OnMark func(name string)
 	// OnStage runs on the loop at the end of each stage of a batch or block.

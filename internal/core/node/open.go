@@ -165,8 +165,8 @@ func (o Observer) notifyExecuted(block *protocol.FullBlock, results protocol.Blo
 	if o.OnExecuted != nil {
 		o.OnExecuted(block, results, replies)
 	}
-	if o.OnReplies != nil && isAnswering && len(replies) > 0 {
-		o.OnReplies(replies)
+	if o.OnReplies != nil && isAnswering {
+		o.OnReplies(protocol.ExecutedBlock{FullBlock: *block, Results: results}, replies)
 	}
 }
 

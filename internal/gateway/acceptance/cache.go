@@ -22,7 +22,7 @@ const (
 
 // reservationEntries holds the entries of some blocks by the position of their reservation.
 type reservationEntries struct {
-	// reserved holds the entries that have reserved a payment from or to the member.
+	// reserved holds the entries that have reserved a payment to the member and, unless the block is from the feed, from it.
 	reserved map[payment.Position]*query.Entry
 	// final holds the entries that have ended a reservation of which the member is the payee.
 	final map[payment.Position]*query.Entry
@@ -92,7 +92,7 @@ type reservationCache struct {
 	current, previous cacheGeneration
 }
 
-// addPage takes all entries of member in blocks.
+// addPage takes the entries of member in blocks, which include all that concern its incoming reservations.
 func (c *reservationCache) addPage(blocks blockRange, entries []query.Entry, member protocol.MemberID) {
 	if c.findMissingBlock(blocks.first) >= blocks.next {
 		return

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,10 +16,17 @@ import (
 )
 
 const (
-	// pollInterval separates the queries for decisions while a payment waits.
+	// pollInterval separates the queries for decisions while a payment waits and the feed is silent.
 	pollInterval = 5 * time.Millisecond
-	// releaseInterval separates the searches for waiting payments whose deadlines have passed.
-	releaseInterval = 50 * time.Millisecond
+	// feedSilence is the time without a page from which the feed is silent.
+	feedSilence = 200 * time.Millisecond
+	// scanInterval separates the searches for waiting payments whose deadlines have passed. Unless the feed is silent, it
+	// also separates the queries for decisions, and the outcome records.
+	scanInterval = 50 * time.Millisecond
+	// uncheckedScanCount scans pass before the outbox is searched for the outcome of a payment that has just been reserved.
+	uncheckedScanCount = 10
+	// maxEarlyOutcomes bounds each generation of collector.earlyOutcomes.
+	maxEarlyOutcomes = 1 << 14
 	// confirmationInterval separates the ordered reads of a term while a payment waits.
 	confirmationInterval = 500 * time.Millisecond
 )
@@ -39,6 +47,10 @@ type collector struct {
 	waiters map[payment.Position]*waiter
 	// unchecked holds the waiters whose outcomes have not been searched in the outbox.
 	unchecked []*waiter
+	// unrecorded holds the reservations whose outcomes the feed has reported, until their records are ordered.
+	unrecorded []payment.Position
+	// earlyOutcomes and olderEarlyOutcomes hold the latest outcomes of the feed that have had no waiter.
+	earlyOutcomes, olderEarlyOutcomes map[payment.Position]*feedOutcome
 }
 
 // waiter is a reserved payment. It stays after its calls have ended until its outcome is recorded, so that it is released in time.
@@ -51,8 +63,10 @@ type waiter struct {
 	isNotReserved bool
 	// isFirstReport means that its outcome is due to one call as dispatch.StateExecuted.
 	isFirstReport bool
-	subscribers   []subscriber
-	// final is set if a query has found the outcome before it is recorded.
+	// scansUntilCheck reaches 0 when a new payment enters collector.unchecked.
+	scansUntilCheck int
+	subscribers     []subscriber
+	// final is set if the feed or a query has found the outcome before it is recorded.
 	final *outgoingindex.Record
 }
 
@@ -132,7 +146,14 @@ func (c *collector) addSubscribers(outcomes []dispatch.Outcome, notifications ch
 			_ = instruction.Decode(record.Instruction) // The ledger has reserved it.
 			current = &waiter{reserved: new(*record), deadline: instruction.ExpiresAt}
 			c.waiters[record.GetPosition()] = current
-			c.unchecked = append(c.unchecked, current)
+			if outcomes[index].State == dispatch.StateExecuted {
+				current.scansUntilCheck = uncheckedScanCount
+			} else {
+				c.unchecked = append(c.unchecked, current)
+			}
+			if early := cmp.Or(c.earlyOutcomes[record.GetPosition()], c.olderEarlyOutcomes[record.GetPosition()]); early != nil {
+				c.applyFeedOutcome(current, early)
+			}
 		}
 		current.isFirstReport = current.isFirstReport || outcomes[index].State == dispatch.StateExecuted
 		current.subscribers = append(current.subscribers, subscriber{notifications, index})
@@ -141,8 +162,57 @@ func (c *collector) addSubscribers(outcomes []dispatch.Outcome, notifications ch
 			current.notifySubscribers(current.final)
 		}
 	}
+	c.feed.markUsed()
 	wait.Notify(c.additions)
 	return subscribed
+}
+
+// applyFeedOutcomes responds to the calls that wait for outcomes. A decision that f+1 replicas have executed is final.
+func (c *collector) applyFeedOutcomes(outcomes []feedOutcome) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range outcomes {
+		outcome := &outcomes[index]
+		if current := c.waiters[outcome.reservation]; current != nil {
+			c.applyFeedOutcome(current, outcome)
+			continue
+		}
+		if c.earlyOutcomes == nil || len(c.earlyOutcomes) == maxEarlyOutcomes {
+			c.olderEarlyOutcomes = c.earlyOutcomes
+			c.earlyOutcomes = map[payment.Position]*feedOutcome{}
+		}
+		c.earlyOutcomes[outcome.reservation] = new(*outcome)
+	}
+}
+
+// applyFeedOutcome needs the mutex.
+func (c *collector) applyFeedOutcome(decided *waiter, outcome *feedOutcome) {
+	result := payment.Result{Reason: outcome.reason, CreditorMember: outcome.creditorMember, Decided: outcome.decided}
+	decided.final = outgoingindex.NewFinalRecord(decided.reserved, &result, c.config.Member)
+	decided.notifySubscribers(decided.final)
+	if !decided.isOrdering {
+		decided.isOrdering = true
+		c.unrecorded = append(c.unrecorded, outcome.reservation)
+	}
+}
+
+// startFeedRecords records the outcomes that the feed has reported.
+func (c *collector) startFeedRecords(ctx context.Context) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if unrecorded := c.unrecorded; len(unrecorded) > 0 {
+		c.unrecorded = nil
+		startTask(ctx, func() { _, _ = c.recordOutcomes(ctx, unrecorded) })
+	}
+}
+
+// omitOrdering removes the reservations whose outcome records the collector is about to order, or has in flight.
+func (c *collector) omitOrdering(reservations []payment.Position) []payment.Position {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(reservations, func(position payment.Position) bool {
+		return c.waiters[position] != nil && c.waiters[position].isOrdering
+	})
 }
 
 func (c *collector) removeSubscribers(subscribed map[int]*waiter, notifications chan<- notification) {
@@ -208,11 +278,12 @@ func startTask(ctx context.Context, task func()) {
 	go func() { _ = recovery.Run(ctx, task) }()
 }
 
-// run polls for decisions while there is a waiter. A replica that hides them delays an outcome only until the next sweep.
+// run polls for the decisions that the feed misses, while there is a waiter. A replica that hides them delays an outcome
+// only until the next sweep.
 func (c *collector) run(ctx context.Context) {
 	decided := payment.ReservationQuery{List: payment.ListDecided}
-	var lastRelease time.Time
-	for wait.Sleep(ctx, pollInterval) == nil {
+	var lastScan time.Time
+	for wait.Sleep(ctx, c.getPollInterval()) == nil {
 		if !c.checkOutbox() {
 			select {
 			case <-c.additions:
@@ -221,15 +292,28 @@ func (c *collector) run(ctx context.Context) {
 			decided.Cursor = payment.Position{}
 			continue
 		}
-		if now := time.Now(); now.Sub(lastRelease) >= releaseInterval {
-			lastRelease = now
-			c.startReleases(ctx, now)
+		c.startFeedRecords(ctx)
+		if now := time.Now(); now.Sub(lastScan) >= scanInterval {
+			lastScan = now
+			c.scanWaiters(ctx, now)
 		}
 		if page, err := c.queryPage(ctx, decided); err == nil {
 			decided.Cursor = page.Cursor
-			c.startRecords(ctx, page.Reservations)
+			// The member's own replica is ahead of the confirmations, so the feed gets the time to report these too.
+			if c.getPollInterval() == pollInterval {
+				c.startRecords(ctx, page.Reservations)
+			} else {
+				time.AfterFunc(scanInterval, func() { c.startRecords(ctx, page.Reservations) })
+			}
 		}
 	}
+}
+
+func (c *collector) getPollInterval() time.Duration {
+	if silence, _ := c.feed.getIdleTimes(); silence < feedSilence {
+		return scanInterval
+	}
+	return pollInterval
 }
 
 // checkOutbox finishes the unchecked waiters whose outcomes are already recorded, or never will be.
@@ -323,13 +407,16 @@ func (s *Service) FindOutcome(ctx context.Context, term *dispatch.Term, reserved
 	return reserved, err
 }
 
-// startReleases releases the waiters whose deadlines are before now, and then records their outcomes.
-func (c *collector) startReleases(ctx context.Context, now time.Time) {
+// scanWaiters releases the waiters whose deadlines are before now, and then records their outcomes. It also counts scansUntilCheck.
+func (c *collector) scanWaiters(ctx context.Context, now time.Time) {
 	var releases []payment.Decision
 	var positions []payment.Position
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for position, current := range c.waiters {
+		if current.scansUntilCheck--; current.scansUntilCheck == 0 {
+			c.unchecked = append(c.unchecked, current)
+		}
 		if !current.isOrdering && !current.isNotReserved && current.deadline.HasPassed(now) {
 			current.isOrdering = true
 			releases = append(releases, payment.Decision{Reservation: position, Verdict: payment.VerdictRelease, Transfer: current.reserved.Instruction})

@@ -65,13 +65,25 @@ func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decisio
 	return nil
 }
 
-// findReleasedTransfers is FindTransfers for releases, which are in ascending order. It also finds the reservations that the
-// member has inherited with a former member's accounts, which are not among its own entries.
-func (s *Service) findReleasedTransfers(ctx context.Context, releases []payment.Decision) (err error) {
-	err = s.FindTransfers(ctx, releases)
-	if err != nil || s.config.Reader.IsParticipant() {
+// findReleasedTransfers is FindTransfers for releases, which are in ascending order. It also finds the member's outgoing
+// reservations that the feed has omitted, and those that it has inherited with a former member's accounts, which are not
+// among its own entries.
+func (s *Service) findReleasedTransfers(ctx context.Context, releases []payment.Decision) error {
+	err := s.FindTransfers(ctx, releases)
+	if s.config.Reader.IsParticipant() || err != nil {
 		return err
 	}
+	if err := s.searchReleasedTransfers(ctx, releases, s.config.Statements.NewUnstoredPaymentReader().ReadEntries); err != nil {
+		return err
+	}
+	return s.searchReleasedTransfers(ctx, releases, s.config.Reader.ReadEntries)
+}
+
+// entryReader is query.Reader.ReadEntries, or a selection of its entries.
+type entryReader func(ctx context.Context, first, last protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error)
+
+// searchReleasedTransfers sets each missing Transfer of releases that readEntries finds.
+func (s *Service) searchReleasedTransfers(ctx context.Context, releases []payment.Decision, readEntries entryReader) (err error) {
 	head := s.getHead()
 	var entries []query.Entry
 	var next protocol.Sequence
@@ -82,7 +94,7 @@ func (s *Service) findReleasedTransfers(ctx context.Context, releases []payment.
 			continue
 		}
 		if sequence >= next {
-			entries, next, err = s.config.Reader.ReadEntries(ctx, sequence, head)
+			entries, next, err = readEntries(ctx, sequence, head)
 		}
 		if err != nil {
 			return err

@@ -42,6 +42,7 @@ type Config struct {
 type Service struct {
 	config       Config
 	cache        reservationCache
+	feed         *feedWindow
 	historySlots *semaphore.Weighted
 
 	mutex sync.Mutex
@@ -54,7 +55,7 @@ type Service struct {
 
 // New returns a service. The caller runs Run.
 func New(config Config) *Service {
-	return &Service{config: config, historySlots: semaphore.NewWeighted(maxHistoryReads)}
+	return &Service{config: config, feed: newFeedWindow(), historySlots: semaphore.NewWeighted(maxHistoryReads)}
 }
 
 func (s *Service) getHead() protocol.Sequence {

@@ -57,6 +57,7 @@ func (s *Service) Run(ctx context.Context, reportFailure func(error)) {
 	}}
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { s.followFeed(ctx) })
 	for wait.Sleep(ctx, sweepInterval) == nil {
 		if s.config.Client.GetEpochs().Latest().Version < payment.AcceptanceVersion {
 			continue
@@ -111,7 +112,12 @@ func (s *sweeper) recordDecided(ctx context.Context) error {
 		if route.Term == nil {
 			return nil
 		}
-		recordedCount, _ := s.getCollector(route.Term).recordOutcomes(ctx, page.Reservations) // The next sweep has another term.
+		current := s.getCollector(route.Term)
+		unclaimed := current.omitOrdering(page.Reservations)
+		if len(unclaimed) == 0 {
+			return nil
+		}
+		recordedCount, _ := current.recordOutcomes(ctx, unclaimed) // The next sweep has another term.
 		if recordedCount == 0 || page.IsLast {
 			return nil
 		}

@@ -2,7 +2,9 @@ package acceptance
 
 import (
 	"context"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/statement"
@@ -15,6 +17,9 @@ const (
 	// A reader lags if its page has an entry that is older than maxReaderLag, or at least laggingPageLength blocks.
 	maxReaderLag      = 2 * time.Second
 	laggingPageLength = 64
+	// A reader at the newest block waits for the feed alone for feedTimeout if that has had its previous page, and otherwise
+	// for historyInterval, since each page of history costs f+1 queries.
+	feedTimeout, historyInterval = 400 * time.Millisecond, 5 * time.Millisecond
 )
 
 // WaitingReader reads the payments that waited for the member's decision when it was opened, and those that are reserved
@@ -28,6 +33,8 @@ type WaitingReader struct {
 	// ended holds the reservations from first on that had ended by block openSequence.
 	ended        map[payment.Position]bool
 	openSequence protocol.Sequence
+	// isFollowingFeed means that the previous page was from the feed.
+	isFollowingFeed bool
 }
 
 // OpenWaitingReader returns a reader, and a block that follows every payment that was saved before the call.
@@ -65,7 +72,11 @@ func (r *WaitingReader) ReadEntries(ctx context.Context, first, last protocol.Se
 		return nil, last + 1, nil
 	}
 	first = max(first, r.first)
-	entries, next, err = r.service.readPage(ctx, r.history, first, last)
+	if first > r.openSequence && last == math.MaxUint64 {
+		entries, next, err = r.readNewPage(ctx, first)
+	} else {
+		entries, next, err = r.service.readPage(ctx, r.history, first, last)
+	}
 	if err != nil {
 		return nil, 0, err
 	}
@@ -81,4 +92,32 @@ func (r *WaitingReader) ReadEntries(ctx context.Context, first, last protocol.Se
 		hasEnded := entry.Sequence < r.first || r.ended[position] || isLagging && r.service.cache.getFinal(position) != nil
 		return hasEnded || !r.service.isIncomingReservation(&entry)
 	}), next, nil
+}
+
+// readNewPage returns a page from block first on, from the feed or from history, whichever has it earlier.
+func (r *WaitingReader) readNewPage(ctx context.Context, first protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error) {
+	feed, delay := r.service.feed, historyInterval
+	feed.markUsed()
+	if r.isFollowingFeed {
+		delay = feedTimeout
+	}
+	feedContext, cancel := context.WithTimeout(ctx, delay)
+	page := feed.waitForPage(feedContext, first)
+	cancel()
+	if page == nil {
+		historyContext, cancel := context.WithCancel(ctx)
+		var waiting sync.WaitGroup
+		waiting.Go(func() {
+			if page = feed.waitForPage(historyContext, first); page != nil {
+				cancel()
+			}
+		})
+		entries, next, err = r.service.readPage(historyContext, r.history, first, math.MaxUint64)
+		cancel()
+		waiting.Wait()
+	}
+	if r.isFollowingFeed = page != nil; r.isFollowingFeed {
+		return slices.Clone(page.Entries), page.Last + 1, nil
+	}
+	return entries, next, err
 }

@@ -24,8 +24,6 @@ const (
 	// pageInterval is the least time between two small pages. Each page costs f+1 queries.
 	pageInterval   = 50 * time.Millisecond
 	smallPageCount = 1000
-	// reservedPageInterval replaces it where payers wait for the caller's decisions.
-	reservedPageInterval = 5 * time.Millisecond
 	// progressInterval is the longest wait of an idle stream. It leaves a margin to the documented 5 s of silence.
 	progressInterval = 4 * time.Second
 	// headInterval is the time without a block after which a stream asks whether the cluster is really idle.
@@ -259,9 +257,8 @@ func (s *stream) run(ctx context.Context) error {
 		}
 		if isAtHead {
 			timeout = progressInterval
-			if s.isReserved {
-				time.Sleep(reservedPageInterval)
-			} else if len(entries) < smallPageCount {
+			// Payers wait for the decisions on reserved payments, whose reader sets its own pace.
+			if !s.isReserved && len(entries) < smallPageCount {
 				time.Sleep(pageInterval)
 			}
 		}

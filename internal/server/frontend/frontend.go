@@ -50,6 +50,9 @@ type Config struct {
 	HandleQuery QueryHandler
 	// HandleArchiveQuery gets the queries for which HandleQuery returns query.ErrNeedsArchive.
 	HandleArchiveQuery QueryHandler
+	// FeedSelector may be nil. Self is the replica's own member, whose feed has no budget.
+	FeedSelector FeedSelector
+	Self         protocol.MemberID
 }
 
 // Counters are totals since the start, except Connections.
@@ -97,7 +100,7 @@ func New(config Config) (*Frontend, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.router = newRouter(&f.Counters)
+	f.router = newRouter(&f.Counters, config.FeedSelector)
 	return f, nil
 }
 
@@ -137,11 +140,15 @@ func (f *Frontend) Run(ctx context.Context, clientListener listener.TCPSource) {
 // HandleReplies routes the replies of a block to their subscribers. It never blocks, and retains
 // replies, which must not change. A client recovers a dropped reply by resending its request.
 func (f *Frontend) HandleReplies(replies []protocol.Reply) {
-	if len(replies) == 0 {
-		return
+	if len(replies) > 0 {
+		f.HandleBlock(protocol.ExecutedBlock{}, replies)
 	}
+}
+
+// HandleBlock is HandleReplies that also publishes block, which must not change, to the feeds.
+func (f *Frontend) HandleBlock(block protocol.ExecutedBlock, replies []protocol.Reply) {
 	select {
-	case f.router.blocks <- replies:
+	case f.router.blocks <- routedBlock{replies: replies, block: block}:
 	default:
 		f.Counters.DroppedReplies.Add(int64(len(replies)))
 	}

@@ -36,6 +36,10 @@ func newQueryQueue(limit int64) *queryQueue {
 }
 
 func (f *Frontend) startQuery(ctx context.Context, c *connection, message *clientapi.Query) {
+	if request, isFeed := query.DecodeFeedRequest(message.Payload); isFeed {
+		f.serveFeedRequest(c, message.ID, &request)
+		return
+	}
 	f.enqueueQuery(ctx, c, message, c.member.queries, f.config.HandleQuery)
 }
 

@@ -35,10 +35,17 @@ type subscription struct {
 	pending []protocol.Reply
 }
 
-// router sends replies to subscribers from its own goroutine.
+// routedBlock holds the replies of block, whose Block may be nil.
+type routedBlock struct {
+	replies []protocol.Reply
+	block   protocol.ExecutedBlock
+}
+
+// router sends replies and feeds to subscribers from its own goroutine, so that both share one write.
 type router struct {
 	counters *Counters
-	blocks   chan []protocol.Reply
+	blocks   chan routedBlock
+	feed     *feedPublisher
 	// ready lists the subscriptions with pending replies. It belongs to the router's goroutine.
 	ready []*subscription
 
@@ -47,10 +54,11 @@ type router struct {
 	recent      recentReplies
 }
 
-func newRouter(counters *Counters) *router {
+func newRouter(counters *Counters, selector FeedSelector) *router {
 	return &router{
 		counters:    counters,
-		blocks:      make(chan []protocol.Reply, blockQueueLength),
+		blocks:      make(chan routedBlock, blockQueueLength),
+		feed:        &feedPublisher{selector: selector},
 		subscribers: make(map[sessionID][]*subscription),
 	}
 }
@@ -60,13 +68,23 @@ func (r *router) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case replies := <-r.blocks:
-			r.routeReplies(replies)
+		case routed := <-r.blocks:
+			r.routeBlock(&routed)
 			for range min(len(r.blocks), coalescedBlockLimit) {
-				r.routeReplies(<-r.blocks)
+				r.routeBlock(new(<-r.blocks))
 			}
 			r.sendPendingReplies()
+			r.feed.flushConnections()
 		}
+	}
+}
+
+func (r *router) routeBlock(routed *routedBlock) {
+	if len(routed.replies) > 0 {
+		r.routeReplies(routed.replies)
+	}
+	if routed.block.Block != nil {
+		r.feed.enqueueBlock(&routed.block)
 	}
 }
 
@@ -160,6 +178,7 @@ func (r *router) unsubscribe(c *connection, stream uint32) {
 }
 
 func (r *router) removeConnection(c *connection) {
+	r.feed.removeConnection(c)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, subscriber := range c.subscriptions {

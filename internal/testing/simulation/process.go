@@ -172,7 +172,10 @@ func (i *instance) newObserver() node.Observer {
 			}
 			i.application.effects = i.application.effects[:0]
 		},
-		OnReplies: func(replies []protocol.Reply) {
+		OnReplies: func(_ protocol.ExecutedBlock, replies []protocol.Reply) {
+			if len(replies) == 0 {
+				return
+			}
 			if !p.isForgingReplies() {
 				i.publishReplies(replies)
 			}

@@ -27,8 +27,9 @@ type Hooks struct {
 	// Admit runs before requests are executed. Only the prefix that it accepts is.
 	Admit func(replica int, requests []*protocol.Request) (acceptedCount int, err error)
 	// EditReplies may change the replies of a block before any frontend gets them.
-	EditReplies func([]protocol.Reply)
-	HandleQuery frontend.QueryHandler
+	EditReplies  func([]protocol.Reply)
+	HandleQuery  frontend.QueryHandler
+	FeedSelector frontend.FeedSelector
 	// ReplyDelay collects the replies of this period into one delivery, as a block of a real cluster does.
 	ReplyDelay time.Duration
 }
@@ -95,8 +96,8 @@ func (c *Cluster) ReadReplicaKey(member int) ed25519.PrivateKey {
 func (c *Cluster) StartReplica(id int) {
 	started, err := frontend.New(frontend.Config{
 		Committee: c.Config.ToProtocol(), ReplicaKey: c.ReadReplicaKey(id), Logger: slog.New(slog.DiscardHandler), HandleQuery: c.hooks.HandleQuery,
-		GetParticipants: c.executor.GetParticipants,
-		Submit:          func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
+		GetParticipants: c.executor.GetParticipants, FeedSelector: c.hooks.FeedSelector,
+		Submit: func(requests []*protocol.Request) (int, error) { return c.submitRequests(id, requests) },
 	})
 	require.NoError(c.t, err)
 	listener, err := net.Listen("tcp", c.Config.Replicas[id].ClientAddress)

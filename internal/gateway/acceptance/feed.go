@@ -1,0 +1,178 @@
+package acceptance
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/recovery"
+	"mirova.example/viewsync/internal/support/wait"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// feedIdleTimeout is the time without a waiting payment or stream after which the gateway leaves its feed.
+	feedIdleTimeout = time.Minute
+	// A feedWindow holds at most feedWindowSize bytes. Each page counts feedPageOverhead more than its entries.
+	feedWindowSize, feedPageOverhead = 16 << 20, 16 << 10
+)
+
+// feedWindow holds the incoming reservations of the latest pages of the member's feed. It is safe for concurrent use.
+type feedWindow struct {
+	// demands signals a call of markUsed.
+	demands chan struct{}
+
+	mutex sync.Mutex
+	// pages is in order of arrival, and size is the sum of their getPageSize.
+	pages []*query.FeedPage
+	size  int
+	// last is the highest block of any page.
+	last protocol.Sequence
+	// added is closed and replaced when a page is added, which was at addTime.
+	added            chan struct{}
+	addTime, useTime time.Time
+}
+
+func newFeedWindow() *feedWindow {
+	return &feedWindow{demands: make(chan struct{}, 1), added: make(chan struct{})}
+}
+
+func getPageSize(page *query.FeedPage) int {
+	size := feedPageOverhead
+	for index := range page.Entries {
+		size += cacheEntryOverhead + len(page.Entries[index].Instruction)
+	}
+	return size
+}
+
+func (w *feedWindow) addPage(page *query.FeedPage) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pages = append(w.pages, page)
+	for w.size += getPageSize(page); w.size > feedWindowSize; w.pages = w.pages[1:] {
+		w.size -= getPageSize(w.pages[0])
+		w.pages[0] = nil
+	}
+	w.last = max(w.last, page.Last)
+	w.addTime = time.Now()
+	close(w.added)
+	w.added = make(chan struct{})
+}
+
+// waitForPage returns the page that has block sequence. It returns nil if the feed has passed that block without such a
+// page, or once ctx has ended.
+func (w *feedWindow) waitForPage(ctx context.Context, sequence protocol.Sequence) *query.FeedPage {
+	for {
+		page, added := w.findPage(sequence)
+		if added == nil {
+			return page
+		}
+		select {
+		case <-added:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// findPage returns added only if no page has reached block sequence.
+func (w *feedWindow) findPage(sequence protocol.Sequence) (_ *query.FeedPage, added <-chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if sequence > w.last {
+		return nil, w.added
+	}
+	for _, page := range slices.Backward(w.pages) {
+		if page.First <= sequence && sequence <= page.Last {
+			return page, nil
+		}
+	}
+	return nil, nil
+}
+
+// markUsed makes the gateway follow its feed for at least feedIdleTimeout.
+func (w *feedWindow) markUsed() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.useTime = time.Now()
+	wait.Notify(w.demands)
+}
+
+// getIdleTimes returns the times since the last page and since the last call of markUsed.
+func (w *feedWindow) getIdleTimes() (sincePage, sinceUse time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.addTime), time.Since(w.useTime)
+}
+
+// followFeed passes the member's feed to the collector, the cache and the window while that is used, until ctx ends.
+func (s *Service) followFeed(ctx context.Context) {
+	for {
+		select {
+		case <-s.feed.demands:
+		case <-ctx.Done():
+			return
+		}
+		feedContext, cancel := context.WithCancel(ctx)
+		var following sync.WaitGroup
+		following.Go(func() {
+			defer cancel()
+			_ = recovery.Run(feedContext, func() { s.config.Reader.FollowFeed(feedContext, s.consumeFeedPage) }) // It has logged the cause.
+		})
+		for _, idleTime := s.feed.getIdleTimes(); idleTime < feedIdleTimeout; _, idleTime = s.feed.getIdleTimes() {
+			if wait.Sleep(feedContext, feedIdleTimeout-idleTime) != nil {
+				break
+			}
+		}
+		cancel()
+		following.Wait()
+	}
+}
+
+// consumeFeedPage takes the entries that ledger.Ledger.SelectFeedMembers selects. It modifies page.
+func (s *Service) consumeFeedPage(page *query.FeedPage) {
+	var outcomes []feedOutcome
+	incoming := page.Entries[:0]
+	var reserved []query.Entry
+	for _, entry := range page.Entries {
+		if payment.PeekIsReserved(entry.Result) {
+			reserved = append(reserved, entry)
+		} else if result, err := payment.DecodeResult(entry.Result); err == nil && protocol.MemberID(result.Decided.Payer) == s.config.Member {
+			outcomes = append(outcomes, newFeedOutcome(&entry, &result))
+		}
+		if len(entry.Instruction) > 0 {
+			api.ResolveDecision(&entry)
+			incoming = append(incoming, entry)
+		}
+	}
+	s.mutex.Lock()
+	current := s.collector
+	s.mutex.Unlock()
+	if current != nil && len(outcomes) > 0 {
+		current.applyFeedOutcomes(outcomes)
+	}
+	s.cache.addPage(blockRange{page.First, page.Last + 1}, incoming, s.config.Member)
+	s.feed.addPage(&query.FeedPage{First: page.First, Last: page.Last, Entries: reserved})
+}
+
+// feedOutcome is the end of one of the member's outgoing reservations.
+type feedOutcome struct {
+	reservation    payment.Position
+	reason         payment.Reason
+	creditorMember int
+	// decided is as in the result of payment.AppendRecordOutcome.
+	decided payment.Decided
+}
+
+// newFeedOutcome takes the entry of a decision and its decoded result.
+func newFeedOutcome(entry *query.Entry, result *payment.Result) feedOutcome {
+	execution := payment.Execution{Sequence: uint64(entry.Sequence), Index: entry.Index, Time: int64(entry.Time)}
+	return feedOutcome{
+		reservation: result.Decided.Reservation, reason: result.Reason, creditorMember: result.CreditorMember,
+		decided: payment.Decided{Day: result.Today, ReasonCode: result.Decided.ReasonCode, Execution: execution},
+	}
+}
