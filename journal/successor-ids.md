@@ -11,11 +11,26 @@ The successor may be the same firm, whose programs resend, or another firm, whos
 | A second outbox, rebuilt for the predecessor's keys | The ledger tells a member only its own digests. Undated payments need every old block, so one offline block would stop the successor for good |
 | **The index of the predecessor's incoming payments also holds what it sent** | It already reads those blocks, expires with the window, and has each reservation's decision |
 
-The price is that an undated payment of the predecessor is remembered only for the window. Keeping those records longer on the gateways that happened to index them
-would make two gateways of one member answer differently.
+That index forgets after the window, so [undated payments](#undated-payments) have a second one.
 
 A predecessor's payments never change, so a request searches them before it enters the queue. The dispatcher's ordering argument is untouched, and a slow index ends no term.
 A member without predecessors pays one atomic load for each request, and one more read in each claim and each start of a stream.
+
+## Undated payments
+
+The first design forgot them with the window, and the README's first example is undated, so the plainest resend paid twice.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the undated records of the window's index | It lacks those that were older at the motion, and two gateways that were built on different days would answer differently |
+| Scan all history up to the removal | A predecessor with only dated payments would cost as much as any other, and need every offline block |
+| **Follow the links between the blocks with undated records, as an outbox does** | It reads only those blocks. A new query names the last one, and needs no protocol version |
+
+The objection to a second outbox was that one offline block stops the successor for good. It now stops only undated payments and fenced lookups of unknown IDs, until f+1 replicas have the file back,
+and the error names the block. Going ahead without it was rejected, because that is the double payment. A dated payment is no copy of an undated one, so it waits for at most the first 10 s.
+
+The range doubles up to 128 blocks while each link points just below it, and is one block otherwise. The outcome of a reservation comes from the predecessor's own outcome record, which is in the same chain.
+Beside replicas of v0.5.0, which lack the query, payments go ahead as before, and the gateway asks again each minute.
 
 ## Which payments are the same
 
@@ -48,6 +63,8 @@ to each fenced 404 of a member with a replica.
 
 ## What remains
 
+- Under protocol version 5, a resend in the second between the motion and the gateway's poll. Only an ordered read before each payment could close that, and version 6 does.
+- A resend under a later date while the index is being built. Waiting would stop all of a busy successor's payments for hours, and promise 6 requires the first date.
 - A resend or a cursor that reaches the new gateway before the motion. That gateway cannot know that the accounts will be its own.
 - A payment that was still reserved in the last block of a removed voter or observer gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks.
 - A cursor that is unread across two reassignments gets the payments of its own member and of the last owner, and not those of the owner in between. The ledger stores only the last owner.

@@ -30,20 +30,6 @@ func (c *caller) addPredecessor(lastSequence protocol.Sequence) {
 	require.NoError(c.t, c.gateway.returns.Predecessors.AddResult(payment.AppendResult(nil, read)))
 }
 
-func TestSuccessorRepeatsAnUndatedPaymentFromBeforeTheWindow(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	former, old, recent := cluster.startPayer(), newPayment("old", "1"), newPayment("recent", "1")
-	former.requireSettled(old)
-	cluster.advanceDays(windowDays + 1)
-	former.requireOutcomes("repeated settled", old, recent)
-	former.stop()
-	cluster.reassignAccounts(protocol.MaxVersion)
-	successor := cluster.startSuccessor()
-	successor.requireOutcomes("repeated", recent)
-	outcome := successor.submitPayment(old, http.StatusOK)
-	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { requireNoNewSettlement(t, outcome) })
-}
-
 func TestSuccessorRepeatsAPaymentBeforeItsPollUnderVersion5(t *testing.T) {
 	cluster := newScriptedClusterOfVersion(t, protocol.Version5)
 	former, early, late := cluster.startPayer(), newPayment("early", "1"), newPayment("late", "1")

@@ -18,3 +18,6 @@
 - **Tests.** `TestParticipantMovesToAReplicaWithoutPayingTwice`, and those of `internal/gateway/inherited_ids_test.go`.
 - **A false warning.** An independent check showed that the new claim after a reassignment made the successor's only gateway report `gateway_contention` for 10 s. The gateway took every end of its session for another gateway's claim.
   It now reports contention only if the claim that it replaces is not its own (`TestClaimAfterAReassignmentIsNoContention`). A gateway of v0.5.0 still reports it.
+- **Undated payments from before the window** still settled again after the first fix, as its own expected failure showed. A [second index](../successor-ids.md#undated-payments) now holds them.
+  It costs a successor one more index lookup for each payment, for ever, if its predecessor has any undated record. Its undated payments wait for that index once at each gateway, also after the upgrade of an existing successor.
+  Tests: `internal/gateway/inherited_undated_test.go`.

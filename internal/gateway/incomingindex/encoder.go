@@ -25,13 +25,17 @@ type recordEncoder struct {
 	transfer payment.Instruction
 }
 
-// encodeEntries returns the records for those entries of day that the index holds. They are valid until the next call.
-func (e *recordEncoder) encodeEntries(entries []query.Entry, day payment.Date) []recordstore.Record {
+func (e *recordEncoder) resetBuffers(entryCount int) {
 	const typicalKeysSize = 52
 	e.records = e.records[:0]
 	e.values = e.values[:0]
 	e.keys = keyList{keys: e.keys.keys[:0]}
-	e.keys.text.Grow(typicalKeysSize * len(entries))
+	e.keys.text.Grow(typicalKeysSize * entryCount)
+}
+
+// encodeEntries returns the records for those entries of day that the index holds. They are valid until the next call.
+func (e *recordEncoder) encodeEntries(entries []query.Entry, day payment.Date) []recordstore.Record {
+	e.resetBuffers(len(entries))
 	for index := range entries {
 		e.stored = record{entry: entries[index], day: day}
 		if e.selectRecord() {

@@ -58,6 +58,8 @@ type Config struct {
 	FileSystem storage.FileSystem
 	// retirement is the last block of a former member, or 0. The index of a former member also holds what it sent.
 	retirement protocol.Sequence
+	// isUndated selects the former member's index of undated payments.
+	isUndated bool
 }
 
 // Index is safe for concurrent use. It answers only while Run is running.
@@ -69,6 +71,10 @@ type Index struct {
 	creationTime time.Time
 	// retirementDay is the business day of block retirement, or nil until Run has read that.
 	retirementDay atomic.Pointer[payment.Date]
+	// undated is the former member's other index, unless this is that one.
+	undated *Index
+	// isEmpty means that an index of undated payments has nothing to read.
+	isEmpty atomic.Bool
 	// These fields are used only by Run.
 	readErrorTimeout time.Duration
 	encoder          recordEncoder
@@ -116,6 +122,9 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 }
 
 func (x *Index) newProgressError(cursor, last protocol.Sequence) error {
+	if x.isUndated {
+		return fmt.Errorf("the index of the undated payments of former member %d lacks the blocks up to %d; retry later, or date a new payment", x.Identity.Member, last-cursor)
+	}
 	if x.retirement != 0 {
 		return fmt.Errorf("the index of the payments of former member %d has reached block %d of %d; retry later", x.Identity.Member, cursor, last)
 	}
@@ -200,7 +209,7 @@ func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
 		x.backlog = backlog{}
 		return nil
 	}
-	if x.backlog.isHistoryMissing = x.cursor == cursor; stepContext.Err() != nil {
+	if x.backlog.isHistoryMissing = x.cursor == cursor; stepContext.Err() != nil && !x.isUndated {
 		return fmt.Errorf("the index is catching up, and has reached block %d", x.cursor)
 	}
 	return err
@@ -248,7 +257,9 @@ func (x *Index) closeStore() {
 // encodeState returns the format, the identity and then the cursor.
 func (x *Index) encodeState(cursor protocol.Sequence) []byte {
 	format := "incoming 2"
-	if x.retirement != 0 {
+	if x.isUndated {
+		format = "undated 1"
+	} else if x.retirement != 0 {
 		format = "former member 1"
 	}
 	return binary.BigEndian.AppendUint64(fmt.Appendf(nil, "%s %s %d ", format, x.Identity.Cluster, x.Identity.Member), uint64(cursor))
@@ -289,6 +300,9 @@ func (x *Index) advanceTo(ctx context.Context, target protocol.Sequence) (err er
 	}
 	if err := x.store.GetFailure(); errors.Is(err, recordstore.ErrUnusable) {
 		return err
+	}
+	if x.isUndated {
+		return x.readUndatedRecords(ctx)
 	}
 	queryContext, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
@@ -26,21 +27,21 @@ const (
 // Predecessors holds an Index for each former member whose accounts the member owns. It is safe for concurrent use.
 type Predecessors struct {
 	config Config
-	// added passes each new index to Run. Its capacity is the number of possible members.
+	// added passes each new index to Run. Its capacity suffices for all possible members.
 	added chan *Index
 	// list holds the values of indexes. Each payment reads it, without the mutex.
 	list atomic.Pointer[[]*Index]
 
 	mutex    sync.Mutex
 	indexes  map[protocol.MemberID]*Index
-	failures map[protocol.MemberID]error
+	failures map[*Index]error
 }
 
 // NewPredecessors returns an empty set. config is that of the member's own index.
 func NewPredecessors(config Config) *Predecessors {
 	return &Predecessors{
-		config: config, added: make(chan *Index, protocol.MaxMembers),
-		indexes: map[protocol.MemberID]*Index{}, failures: map[protocol.MemberID]error{},
+		config: config, added: make(chan *Index, 2*protocol.MaxMembers),
+		indexes: map[protocol.MemberID]*Index{}, failures: map[*Index]error{},
 	}
 }
 
@@ -100,9 +101,13 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 		return fmt.Errorf("the gateway has not yet learned the epoch in which member %d left", member)
 	}
 	index := New(config)
+	config.Directory, config.isUndated = config.Directory+"-undated", true
+	index.undated = New(config)
 	index.target, p.indexes[member] = config.retirement, index
+	wait.Notify(index.undated.demands)
 	p.list.Store(new(append(slices.Clip(p.ListIndexes()), index)))
 	p.added <- index
+	p.added <- index.undated
 	return nil
 }
 
@@ -130,7 +135,7 @@ func (p *Predecessors) Run(ctx context.Context, reportFailure func(error)) {
 				index.Run(ctx, func(err error) {
 					p.mutex.Lock()
 					defer p.mutex.Unlock()
-					p.failures[index.Identity.Member] = err
+					p.failures[index] = err
 					reportFailure(errors.Join(slices.Collect(maps.Values(p.failures))...))
 				})
 			})

@@ -46,8 +46,9 @@ func DecodeSettled(entry *query.Entry, day payment.Date) *payment.SettledPayment
 // record is a value of the store: a payment that the member received, or a payment or return that a former member sent.
 type record struct {
 	entry query.Entry
-	day   payment.Date
-	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask.
+	// day is 0 if the record never expires.
+	day payment.Date
+	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask or outcomeKeyMask.
 	keyMask uint8
 }
 
@@ -97,6 +98,10 @@ func (l *keyList) addRecordKeys(stored *record, transfer *payment.Instruction) {
 		l.keys = appendSentKeys(l.keys, transfer)
 		return
 	}
+	if stored.keyMask == outcomeKeyMask {
+		l.keys = append(l.keys, getOutcomeKey(payment.GetRecordedReservation(stored.entry.Instruction)))
+		return
+	}
 	if transfer.Purpose == payment.PurposeReturn {
 		original := transfer.CopyOriginal()
 		l.keys = append(l.keys, getReturnsKey(original.Sequence, original.Index))
@@ -119,9 +124,12 @@ func listKeys(value []byte) ([]string, error) {
 	instruction := outgoingindex.InstructionPool.Get().(*payment.Instruction)
 	defer outgoingindex.InstructionPool.Put(instruction)
 	var isValid bool
-	if stored.keyMask == sentKeyMask {
+	switch stored.keyMask {
+	case sentKeyMask:
 		isValid = decodeSentInstruction(&stored.entry, instruction)
-	} else {
+	case outcomeKeyMask:
+		isValid = isOutcomeRecord(&stored.entry, instruction)
+	default:
 		_, _, isValid = decodeSettledInstruction(&stored.entry, instruction)
 	}
 	if !isValid {

@@ -1,6 +1,7 @@
 package incomingindex
 
-// The index of a former member also stands in for its outbox, within the duplicate window. See journal/successor-ids.md.
+// The index of a former member also stands in for its outbox, within the duplicate window, and a second one
+// for its undated payments. See journal/successor-ids.md.
 
 import (
 	"bytes"
@@ -62,31 +63,35 @@ func appendSentKeys(keys []string, transfer *payment.Instruction) []string {
 func decodeSentEntry(value []byte, cutoff payment.Date) *query.Entry {
 	var stored record
 	_ = protocol.Decode(bytes.Clone(value), &stored) // The store has decoded it with listKeys.
-	if stored.day < cutoff {
+	if stored.day != 0 && stored.day < cutoff {
 		return nil
 	}
 	return &stored.entry
 }
 
-// ListUnexpired returns the indexes whose members may have sent a payment from cutoff on. It is free without predecessors.
+// ListUnexpired returns the indexes that may hold a payment which is undated, or from cutoff on. It is free without predecessors.
 func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
 	for _, index := range p.ListIndexes() {
 		if day := index.retirementDay.Load(); day == nil || *day >= cutoff {
 			unexpired = append(unexpired, index)
+		}
+		if !index.undated.isEmpty.Load() {
+			unexpired = append(unexpired, index.undated)
 		}
 	}
 	return unexpired
 }
 
 // CanBypass reports whether a payment with date need not wait for the index, whose build may take hours or lack a block.
-// A payment that is dated after the former member's last day is no copy of one of its payments.
+// A payment that is dated after the former member's last day is no copy of one of its payments, and no dated one is that of an undated one.
 func (x *Index) CanBypass(date payment.Date) bool {
 	day := x.retirementDay.Load()
-	return day != nil && date > *day && time.Since(x.creationTime) > laterDateDelay && !x.IsComplete()
+	isNoCopy := x.isUndated && date != 0 || day != nil && date > *day
+	return isNoCopy && time.Since(x.creationTime) > laterDateDelay && !x.IsComplete()
 }
 
 // FindSent returns, for each subject, the latest outcome of a payment with that identifier which the former member sent from
-// cutoff on, or nil. A payment that was reserved when the member left has only that outcome. It first waits as WaitUntilCovered does.
+// cutoff on or without a date, or nil. A payment that was reserved when the member left has only that outcome. It first waits as WaitUntilCovered does.
 func (x *Index) FindSent(ctx context.Context, subjects []payment.Subject, cutoff payment.Date) ([]*query.Entry, error) {
 	keys := make([]string, len(subjects))
 	for index, subject := range subjects {
@@ -97,6 +102,9 @@ func (x *Index) FindSent(ctx context.Context, subjects []payment.Subject, cutoff
 		entries[index] = SelectLater(entries[index], decodeSentEntry(value, cutoff))
 		return false
 	})
+	if err == nil && x.isUndated {
+		err = x.applyOutcomes(ctx, entries)
+	}
 	return entries, err
 }
 

@@ -210,6 +210,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	if reservations, isValid := payment.DecodeOutcomeQuery(query); isValid {
 		return ledger.state.reservations.queryOutcomes(caller.Member, reservations), nil
 	}
+	if member, isValid := payment.DecodeQueryLastUndated(query); isValid {
+		return payment.AppendResult(nil, ledger.state.queryLastUndated(caller.Member, member)), nil
+	}
 	if response := ledger.queryEnvelopes(caller.Member, instruction.Kind, query); response != nil {
 		return response, nil
 	}

@@ -47,6 +47,14 @@ func (s *state) getLastUndatedSequence(member int) uint64 {
 	return s.recoveries[member].LastUndatedSequence
 }
 
+// queryLastUndated answers every caller with a replica, since that holds the whole history anyway.
+func (s *state) queryLastUndated(caller, member int) payment.Result {
+	if s.isParticipant(caller) || member >= len(s.recoveries) {
+		return payment.Result{Reason: payment.ReasonNotAuthorized}
+	}
+	return payment.Result{LastSequence: s.getLastUndatedSequence(member)}
+}
+
 // linkUndatedTransfer returns Result.LastSequence of a recorded transfer without a date.
 func (s *state) linkUndatedTransfer(block *application.Context) (previous uint64) {
 	if previous = s.getLastUndatedSequence(block.Member); s.recoveries == nil || previous == block.Sequence {

@@ -1,0 +1,162 @@
+package incomingindex
+
+// An undated payment holds its ID for ever, so each former member has a second index with those that it sent. That one is built
+// from the last block downwards, along the links between the blocks with undated records, and its cursor counts the blocks
+// that it has passed. See journal/successor-ids.md.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage/recordstore"
+	"mirova.example/viewsync/payment"
+)
+
+const (
+	// outcomeKeyMask is the keyMask of the record that holds the final outcome of a reservation.
+	outcomeKeyMask   = 1 << 6
+	outcomeKeyPrefix = "\x04"
+	// maxUndatedRangeBlocks bounds the blocks whose undated records are in memory together.
+	maxUndatedRangeBlocks = 4 * query.ScanRangeBlocks
+)
+
+func getOutcomeKey(reservation payment.Position) string {
+	return outcomeKeyPrefix + outgoingindex.GetPositionKey(reservation.Sequence, reservation.Index)
+}
+
+// readUndatedRecords continues the index until it is complete.
+func (x *Index) readUndatedRecords(ctx context.Context) error {
+	cursor, _ := x.decodeState(x.store.GetState()) // openStore has validated it.
+	last := x.retirement - min(cursor, x.retirement)
+	if cursor == 0 {
+		var err error
+		if last, err = x.queryLastUndated(ctx); err != nil {
+			return err
+		}
+		if x.isEmpty.Store(last == 0); last == 0 {
+			// The state keeps no cursor, so that upgraded replicas are asked again.
+			x.publishStore(x.store, x.retirement)
+			return nil
+		}
+	}
+	for blockCount := protocol.Sequence(1); last > 0; {
+		first := last - min(blockCount, last) + 1
+		entries, err := x.scanUndatedRecords(ctx, first, last)
+		if err != nil {
+			return fmt.Errorf("read the undated payments of former member %d in blocks %d to %d, which f+1 replicas must have online: %w", x.Identity.Member, first, last, err)
+		}
+		last = getPreviousUndated(entries, first)
+		if err := x.store.Append(x.encoder.encodeUndated(entries), x.encodeState(x.retirement-last)); err != nil {
+			return err
+		}
+		x.publishStore(x.store, x.retirement-last)
+		// Where most blocks have undated records, whole ranges are faster than the links.
+		if blockCount = min(2*blockCount, maxUndatedRangeBlocks); first-last > blockCount {
+			blockCount = 1
+		}
+	}
+	return nil
+}
+
+// queryLastUndated returns a block after which the former member has no undated record, or 0 if there is none to read.
+func (x *Index) queryLastUndated(ctx context.Context) (protocol.Sequence, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	x.Reader.RaiseMinimumSequence(x.retirement)
+	answer, err := x.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryLastUndated(nil, uint16(x.Identity.Member)))
+	if err != nil {
+		return 0, err
+	}
+	result, err := payment.DecodeResult(answer)
+	// Replicas of v0.5.0 lack the query, and payments must go on beside them.
+	isUnsupported := result.Reason == payment.ReasonMalformed && x.Reader.GetEpochs().Latest().Version < protocol.Version6
+	if err == nil && result.Reason != payment.ReasonNone && !isUnsupported {
+		err = fmt.Errorf("the query for the undated payments of former member %d has the reason %s", x.Identity.Member, result.Reason)
+	}
+	return min(protocol.Sequence(result.LastSequence), x.retirement), err
+}
+
+// scanUndatedRecords returns the former member's records of the blocks first through last that never expire, in order.
+func (x *Index) scanUndatedRecords(ctx context.Context, first, last protocol.Sequence) (records []query.Entry, _ error) {
+	scan := query.Scan[[]query.Entry]{Reader: x.Reader, Timeout: readTimeout, ConvertPage: x.selectUndatedRecords}
+	err := scan.Run(ctx, first, last, func(entries []query.Entry) error {
+		records = append(records, entries...)
+		return nil
+	})
+	return records, err
+}
+
+// selectUndatedRecords returns entries that share no memory with blocks.
+func (x *Index) selectUndatedRecords(blocks []protocol.ExecutedBlock) (records []query.Entry, _ error) {
+	entries, err := query.ListEntries(blocks)
+	var instruction payment.Instruction
+	for _, entry := range entries {
+		if entry.Member != x.Identity.Member {
+			continue
+		}
+		result, err := payment.DecodeResult(entry.Result)
+		if err == nil && result.IsRecorded() && result.Partition == 0 && instruction.Decode(entry.Instruction) == nil && instruction.Kind.IsRecordable() {
+			entry.Instruction, entry.Result = bytes.Clone(entry.Instruction), bytes.Clone(entry.Result)
+			records = append(records, entry)
+		}
+	}
+	return records, err
+}
+
+// getPreviousUndated returns the last block before first that may hold an undated record, or 0. entries are the records from first on.
+func getPreviousUndated(entries []query.Entry, first protocol.Sequence) protocol.Sequence {
+	if len(entries) > 0 {
+		// A result has neither the business day nor the link before protocol version 3.
+		if result, _ := payment.DecodeResult(entries[0].Result); result.Today != 0 { // selectUndatedRecords has decoded it.
+			return min(protocol.Sequence(result.LastSequence), first-1)
+		}
+	}
+	return first - 1
+}
+
+// encodeUndated is encodeEntries for the result of scanUndatedRecords.
+func (e *recordEncoder) encodeUndated(entries []query.Entry) []recordstore.Record {
+	e.resetBuffers(len(entries))
+	for index := range entries {
+		e.stored = record{entry: entries[index], keyMask: sentKeyMask}
+		if isOutcomeRecord(&e.stored.entry, &e.transfer) {
+			e.stored.keyMask = outcomeKeyMask
+		} else if !decodeSentInstruction(&e.stored.entry, &e.transfer) {
+			continue
+		}
+		e.appendRecord()
+	}
+	return e.records
+}
+
+// isOutcomeRecord decodes entry into instruction, and reports whether it is the outcome record of a reservation.
+func isOutcomeRecord(entry *query.Entry, instruction *payment.Instruction) bool {
+	return instruction.Decode(entry.Instruction) == nil && instruction.Kind == payment.KindRecordOutcome
+}
+
+// applyOutcomes gives each of entries that is reserved the position, time and result of its decision, if the index holds that.
+func (x *Index) applyOutcomes(ctx context.Context, entries []*query.Entry) error {
+	var keys []string
+	var reserved []*query.Entry
+	for _, entry := range entries {
+		if entry != nil && payment.PeekIsReserved(entry.Result) {
+			keys = append(keys, getOutcomeKey(getPosition(entry)))
+			reserved = append(reserved, entry)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return x.visitValues(ctx, keys, x.retirement, func(index int, value []byte) (isLast bool) {
+		entry := reserved[index]
+		outcome, _ := payment.DecodeResult(decodeSentEntry(value, 0).Result) // selectUndatedRecords has decoded it.
+		reservation := &outgoingindex.Record{Sequence: entry.Sequence, Index: entry.Index, Result: entry.Result}
+		final := outgoingindex.NewFinalRecord(reservation, &outcome, entry.Member)
+		entry.Sequence, entry.Index, entry.Time, entry.Result = final.Sequence, final.Index, protocol.Timestamp(final.Time), final.Result
+		return true
+	})
+}

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/require"
+	"mirova.example/viewsync/payment"
+)
+
+func TestSuccessorRepeatsAnUndatedPaymentFromBeforeTheWindow(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, former, instant := cluster.startGateway(1), cluster.startPayer(), newInstantPayment("instant", longDeadline)
+	payee.setAcceptance("manual")
+	instant.UETR = getUETR(1)
+	waitForOutcome := former.startPayment(api.NewPaymentRequest, instant)
+	payee.decidePayment(payee.waitForReservation(instant.ID), true, "")
+	sent, expected := []api.Payment{instant}, []api.Outcome{waitForOutcome()}
+	// Undated payments are in consecutive blocks, and between dated payments and refusal records.
+	for index := range 40 {
+		if index%10 == 9 {
+			former.requireNotFound(fmt.Sprint("/v1/payments/absent-", index))
+			for offset := range 20 {
+				former.requireSettled(cluster.newDatedPayment(fmt.Sprint("dated-", index, "-", offset), 0))
+			}
+		}
+		sent = append(sent, newPayment(fmt.Sprint("old-", index), "1"))
+		expected = append(expected, former.submitPayment(sent[len(sent)-1], http.StatusOK))
+	}
+	cancelled, recent := newPayment("cancelled", "1"), newPayment("recent", "1")
+	sent, expected = append(sent, cancelled), append(expected, former.cancelPayment(cancelled, http.StatusOK, "cancelled"))
+	cluster.advanceDays(windowDays + 1)
+	sent, expected = append(sent, recent), append(expected, former.submitPayment(recent, http.StatusOK))
+	former.stop()
+	cluster.reassignAccounts(protocol.MaxVersion)
+	successor := cluster.startSuccessor()
+	for range 2 {
+		for index, outcome := range successor.submitBatch(sent...) {
+			requireSameOutcome(t, outcome, expected[index], true)
+		}
+		successor.requireUndecidedLookup("old-0", 0, *expected[1].Position)
+		found := callEndpoint[api.OrderedPayment](successor, http.MethodGet, "/v1/payments?uetr="+instant.UETR, nil, http.StatusOK)
+		require.Equal(t, found.Position, *expected[0].Position)
+		// The former member's last day leaves the window too.
+		cluster.advanceDays(windowDays + 1)
+		successor.waitUntilReady()
+	}
+	successor.requireNotFound("/v1/payments/absent")
+	successor.requireOutcomes("settled settled settled duplicate_id", newPayment("new", "1"), newPayment("dated-9-0", "1"), newSuccessorPayment("old-1"), newPayment("old-2", "2"))
+}
+
+func TestSuccessorNeedsOnlyTheOldBlocksWithUndatedPayments(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	former, old := cluster.startPayer(), newPayment("old", "1")
+	former.requireSettled(old)
+	cluster.missingSequence.Store(uint64(former.requireSettled(cluster.newDatedPayment("dated", 0)).Sequence))
+	cluster.advanceDays(windowDays + 1)
+	cluster.startSuccessor().requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
+}
+
+func TestOnlyADatedPaymentBypassesAnOfflineUndatedPaymentOfAPredecessor(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	old := newPayment("old", "1")
+	cluster.missingSequence.Store(uint64(cluster.startPayer().requireSettled(old).Sequence))
+	cluster.advanceDays(windowDays + 1)
+	successor := cluster.startSuccessor()
+	dated := newSuccessorPayment("dated")
+	dated.Date = cluster.chain.GetTime().Format(time.DateOnly)
+	require.WaitUntil(t, time.Minute, "a dated payment settles", func() bool {
+		var outcome api.Outcome
+		err := successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=1000", dated, &outcome)
+		return err == nil && outcome.Status == payment.StatusSettled
+	})
+	successor.requireError(http.MethodPost, "/v1/payments?timeout_ms=1000", old, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "undated payments of former member 0")
+	cluster.missingSequence.Store(0)
+	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Repeated, true)
+}
