@@ -229,7 +229,29 @@ func TestSupersededGatewayAnswersNoStatusRequestWithPending(t *testing.T) {
 	}
 }
 
-// The ledger stores no MsgId.
+func TestStatusRequestAboutARefusedMessageDoesNotGetTheOutcomeOfAnother(t *testing.T) {
+	formatMessage := func(messageID string, transactions ...string) string {
+		return strings.Replace(formatTransferMessage(transactions...), "<MsgId>m<", "<MsgId>"+messageID+"<", 1)
+	}
+	cluster := newScriptedCluster(t)
+	payer, saved := cluster.startPayer(), formatTransaction("tx", "")
+	other := strings.Replace(saved, "1.00", "2.00", 1)
+	payer.requireReport("", formatMessage("first", saved, other), "tx ACSC, tx PDNG AM05 duplicate_id")
+	payer.requireReport("", formatMessage("second", other), "tx PDNG AM05 duplicate_id")
+	payer.requireReport("", formatMessage("resent", saved), "tx ACSC repeated")
+	for range 2 {
+		payer.requireReport("", formatStatusRequestOf("second", transactionElement), "tx PDNG NARR mismatch")
+		payer.requireReport("", formatStatusRequestOf("first", transactionElement), "tx ACSC")
+		payer.requireReport("", formatStatusRequestOf("resent", transactionElement), "tx ACSC")
+		// The undated payment outlasts the window and the gateway's disk.
+		payer.stop()
+		cluster.removeOutbox()
+		cluster.advanceDays(windowDays + 1)
+		payer = cluster.startPayer()
+	}
+}
+
+// The ledger stores no MsgId, and no gateway has seen the second message.
 func TestStatusRequestTellsMessagesApartByMsgIdAlone(t *testing.T) {
 	payer := newScriptedCluster(t).startPayer()
 	payer.requireReport("", formatTransferMessage(formatTransaction("tx", "")), "tx ACSC")

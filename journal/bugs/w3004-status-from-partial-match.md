@@ -29,10 +29,31 @@ A first version answered `unsearched` before protocol version 5, where the read 
 ## Cost
 
 A message with an absent payment orders three more reads in all, in place of one for each such payment, and waits for the incoming index. While that is being built, there is no AG09.
-The ledger stores no `MsgId`, so two pacs.008 messages with one `TxId` differ only by what else a request states.
 
 Tests: `internal/gateway/stated_facts_test.go`.
 
 The random client record also sends requests with another amount, and about a return by its original.
 - **Independent check.** It found two more false answers, and both are fixed. A JSON payment whose `id` was also its `end_to_end_id` got AG09, and now only a TxId that equals the ID counts as a chance match.
   A request about a refused full return got `ACSC` from the partial return with the same ID, because the original's amount was accepted. That was new in the first fix.
+
+## Two messages with one `TxId`
+
+The ledger stores no `MsgId`, so a request that differed only by `OrgnlMsgId` still got the saved payment's outcome. The second message has either reached a gateway or not.
+
+**It has reached one, and the response was lost.** That is fixed. A transaction that gets `duplicate_id` now also orders a refusal record whose subject is a digest of its `MsgId` and of the holder's instruction.
+A pacs.028 probes that subject, and answers `PDNG` with `mismatch`. The record lasts as long as the holder, and survives a takeover and a lost disk. Only a refused transaction pays for it, with one more commit.
+The existing record of the refusal was not enough: it does not name the message, so the first message's request would have lost its answer too. A different transaction under the first `MsgId` does have that effect, until the request states `ClrSysRef`.
+Test: `TestStatusRequestAboutARefusedMessageDoesNotGetTheOutcomeOfAnother`.
+
+**It has reached none.** That stays open. The request then has the same bytes, and the cluster the same state, as if the saved payment had come in the named message, unless that payment stored its `MsgId`. These places were examined.
+
+| Where | Why not |
+|---|---|
+| A field of the transfer | It is a new encoding, which gateways of v0.5.0 take for a malformed instruction |
+| A field of the envelope | `SetPlaintext` of v0.5.0 calls an unknown field, or padding that is not zero, unreadable, so the payee would lose the reference |
+| The envelope's salt | Its 48 bits would have to mark the salt as a digest, hold the digest, and still keep each key unique. A payment without an envelope has none |
+| A record beside each transaction | It doubles the instructions of every ISO 20022 payment. One for each message does so for instant payments, and cannot tell an unseen message from one that `submit` or an earlier release has sent |
+| The gateway's memory or disk | A standby and a rebuilt outbox lack it, so the answer would depend on the gateway |
+| `PDNG` for each request that states only `TxId` and `MsgId` | That is the smallest valid request, and ISO 20022 makes `TxId` unique |
+
+The first option works in a protocol version that refuses gateways of v0.5.0. Expected failure: `TestStatusRequestTellsMessagesApartByMsgIdAlone`.

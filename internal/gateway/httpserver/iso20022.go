@@ -121,7 +121,10 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	for index := range outcomes {
 		statuses[index].outcome = iso20022.NewOutcome(&outcomes[index])
 	}
-	return statuses, err
+	if err != nil {
+		return nil, err
+	}
+	return statuses, s.recordMessageConflicts(ctx, x, statuses, outcomes)
 }
 
 // checkSavedIDs applies the checks that viewsync submit makes before it sends a file.

@@ -3,11 +3,13 @@ package httpserver
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
@@ -70,9 +72,55 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 			err = s.reportInheritedStatus(ctx, x.route.Term, request, &status)
 		}
 	default:
-		err = s.reportEntry(ctx, request, s.newOwnEntry(matches.Records[0]), &status)
+		err = s.reportOwnRecord(ctx, x.route.Term, request, matches.Records[0], &status)
 	}
 	return status, err
+}
+
+// recordMessageConflicts lets a later pacs.028 tell each transaction that has got duplicate_id from the payment that holds its ID.
+func (s *Server) recordMessageConflicts(ctx context.Context, x *exchange, statuses []transactionStatus, outcomes []api.Outcome) error {
+	var conflicts []dispatch.MessageConflict
+	getConflict := func(index int) dispatch.MessageConflict {
+		return dispatch.MessageConflict{MessageID: statuses[index].reported.Original.MessageID, PaymentID: outcomes[index].ID}
+	}
+	for index := range outcomes {
+		if outcomes[index].Reason == payment.ReasonDuplicateID.String() && getConflict(index).MessageID != "" {
+			conflicts = append(conflicts, getConflict(index))
+		}
+	}
+	if len(conflicts) == 0 {
+		return nil
+	}
+	// A message that also has the holder itself keeps that one's outcome.
+	hasHolder := map[dispatch.MessageConflict]bool{}
+	for index := range outcomes {
+		if outcomes[index].Position != nil {
+			hasHolder[getConflict(index)] = true
+		}
+	}
+	conflicts = slices.DeleteFunc(conflicts, func(conflict dispatch.MessageConflict) bool { return hasHolder[conflict] })
+	term, err := s.waitForTerm(ctx, x)
+	if err == nil {
+		err = term.RecordMessageConflicts(ctx, conflicts)
+	}
+	return dispatch.MarkUnknown(err)
+}
+
+// reportOwnRecord is reportEntry, unless the message of request is known to have had another transaction with the ID of record.
+func (s *Server) reportOwnRecord(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest, record *outgoingindex.Record, status *transactionStatus) error {
+	if err := s.reportEntry(ctx, request, s.newOwnEntry(record), status); err != nil || status.outcome.Uncertainty != "" {
+		return err
+	}
+	// A position identifies the payment whatever its message.
+	if !request.HasMessageID() || request.Selector.Sequence != 0 {
+		return nil
+	}
+	hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, record)
+	if hasConflict {
+		*status = transactionStatus{outcome: iso20022.Outcome{Uncertainty: iso20022.NewMismatch("OrgnlMsgId")}}
+		status.reported.Original = request.Original
+	}
+	return err
 }
 
 // findRequestedPayments prefers the UETR, because a transaction ID need not be unique. That of a return is its original's.
