@@ -5,6 +5,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 | Rule | Bug |
 |---|---|
 | A mapping can always move, a return debits the account that received its original, and mappings are limited | [W3013](bugs/w3013-mapping-cannot-move.md) |
+| Of two settings that read the same block, the second undoes nothing | [W3502](bugs/w3502-late-copy-of-a-setting.md) |
 | A partition is kept for the window after the decisions on its reservations | [W3008](bugs/w3008-day-of-a-reservation.md) |
 | A cancellation is undated | [W2002](bugs/w2002-cancelled-id-expires.md) |
 | An envelope must be for the payee's latest key | [X3103](bugs/x3103-ledger-accepts-retired-key.md) |
@@ -19,7 +20,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 
 Version 5 added encodings, so replicas refuse the gateways of v0.4.0 under it. The last voter or a vote chooses the moment of an activation, and up to 14,000 participants have no say in it.
 Version 6 therefore adds no instruction, reason or field of a result. Each rule uses an answer that a gateway of v0.5.0 already handles: an undated record of a dated transfer as for a return of version 2,
-`wrong_envelope_key` as for a participant's rotation, and the cutoff of read payer, whose result has the common cutoff in a field that such a gateway ignores there. The one new query is never sent by such a gateway. Only snapshots, which no gateway reads, gain three lists and a key.
+`wrong_envelope_key` as for a participant's rotation, and the cutoff of read payer, whose result has the common cutoff in a field that such a gateway ignores there. The new queries are never sent by such a gateway. Only snapshots, which no gateway reads, gain three lists and a key.
 
 Two differences remain at such a gateway. It takes a replaced settlement account that is an IBAN under its code for a customer, and it reports `account_limit` of a mapping as `unknown_account`.
 

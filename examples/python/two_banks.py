@@ -53,13 +53,18 @@ class Gateway:
     url: str
     token_file: str
 
-    def send_request(self, method: str, path: str, body: str = "") -> HTTPResponse:
+    def send_request(self, method: str, path: str, body: str = "", sequence: int | None = None) -> HTTPResponse:
         headers = {"Authorization": f"Bearer {Path(self.token_file).read_text().strip()}"}
+        if sequence is not None:
+            headers["Viewsync-Status-Sequence"] = str(sequence)
         response: HTTPResponse = urlopen(Request(self.url + path, body.encode() or None, headers, method=method))
         return response
 
     def put_setting(self, path: str, **fields: str) -> None:
-        self.send_request("PUT", path, json.dumps(fields)).close()
+        """Obtain a sequence first, so that a late copy of the request cannot undo a later setting."""
+        with self.send_request("PUT", path, json.dumps(fields), sequence=0) as response:
+            sequence = json.load(response)["status_sequence"]
+        self.send_request("PUT", path, json.dumps(fields), sequence).close()
 
     def send_message(self, template: str, **fields: str) -> str:
         """Return the status and the reason code of the gateway's pacs.002."""

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -104,4 +105,13 @@ func TestSettingSucceedsAtAGatewayThatIgnoresItsSequence(t *testing.T) {
 	unsequenced := gateway.newInterceptedClient(func(request *http.Request, _ []byte) { request.Header.Del(api.StatusSequenceHeader) })
 	require.NoError(t, unsequenced.Send(t.Context(), api.NewAcceptanceChange("manual", &api.Acceptance{})))
 	require.Equal(t, gateway.getPosition().AcceptanceMode, "manual")
+}
+
+// The copy has the bytes of a new request, which must succeed.
+func TestLateCopyOfASettingWithoutASequenceUndoesNoLaterOne(t *testing.T) {
+	gateway := newScriptedCluster(t).startPayer()
+	delayed := gateway.newInterceptedClient(func(*http.Request, []byte) { gateway.setAcceptance("offline") })
+	require.NoError(t, delayed.Call(t.Context(), http.MethodPut, api.AcceptancePath, api.Acceptance{Mode: "automatic"}, nil))
+	mode := gateway.getPosition().AcceptanceMode
+	knownbug.ExpectFailure(t, "W3502", func(t testing.TB) { require.Equal(t, mode, "offline") })
 }

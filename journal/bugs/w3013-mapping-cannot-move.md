@@ -31,11 +31,17 @@ The creditor of a return is still classified again: a hidden debtor is more ofte
 Otherwise `export settings` lists it before the current one, and the members repeat the move. Admitting any single account was rejected, because a code's new owner could then divert the payments that
 gateways of v0.5.0 make to another member's individual account. Tests: `TestOnlyAccountUnderACodeAllowsItsFirstMappingOnceItIsClosed` and `TestListedSettingsRepeatAMoveFromAnIBANUnderTheCode`.
 
+## A move during a reservation
+
+A payment that is reserved before a move and accepted after it has a position after the move, and a list of such payments could take 65,536 entries for each move. So the acceptance and the return use one rule,
+`findReceivingAccount`: the code's account at that position or, if that is another member's, the payee's last one before it. The first fix lacked the second half, so after a change of the code's owner the return was `not_authorized`.
+The acceptance also keeps that former mapping for its own window, since a close may lie between the two. Test: `TestPaymentThatWasAcceptedAfterItsCodeChangedOwnerCanBeReturned`.
+
 ## What remains
 
+Only programs and rules of v0.5.0 cause these.
+
 - After a move, a payment of a gateway of v0.5.0 to the replaced IBAN reaches the current settlement account, also at another member. The ledger sees only the bank code.
-- A payment that is reserved before a move and accepted after it has a position after the move. It now settles on the new account if that is the payee's, since a list of such
-  payments could take 65,536 entries for each move. If the code has changed its owner, it stays with its payee, whose return is `not_authorized` unless it names the debtor.
 - Moves under version 5 are not known to the ledger, and a cluster that mapped over 40,000 codes under it still lists only the first.
 
 Tests: `internal/payments/ledger/settlementaccounts_test.go`, and the comparison with the checker's ledger. `TestMovedBankCodeKeepsItsMappingUntilTheNewMemberSetsOne` required

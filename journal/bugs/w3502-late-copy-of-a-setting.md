@@ -10,8 +10,13 @@ All settings of a member share one sequence in the ledger, so the Go clients beg
 
 Requiring the fencing token was rejected: a program of v0.5.0 that makes two changes without one would get 412, and a setting must not need the paying session.
 
-**Limits.** A caller that sends no header, and a gateway of v0.5.0, behave as before. Two concurrent changes that read the same block have equal sequences, so a copy of either may be the last.
+**Equal sequences.** Two concurrent changes that read the same block both applied, so a copy of either could be the last. In version 6, the second is `expired` if it would change the mode, or a code that has moved since that block,
+and begins again with a later sequence. Gateways of v0.5.0 already do that. Refusing every equal sequence was rejected: it fails the retry of an applied change, and concurrent mappings of n codes would take n commits.
+The example `two_banks.py` was the last program of this release that sent no header, and now does.
 
-**Tests.** `TestLateCopyOfASettingRequestUndoesNoLaterOne`, `TestSettingWithASequenceIsSuperseded`, `TestConcurrentSettingsAllSucceed` and `TestSettingSucceedsAtAGatewayThatIgnoresItsSequence`.
+**What remains.** A request without the header whose copy is delayed on a connection that stays open, as in a proxy, and any request to a gateway of v0.5.0. That copy has the same bytes as a new request, which must succeed, so no gateway can tell them apart.
+A redirect to an address with a sequence would end the copy, but `curl --fail` takes it for success, and so would lose an ordinary change. A gateway already drops a request whose caller has closed the connection before its ordered read ends.
+
+**Tests.** `TestLateCopyOfASettingWithoutASequenceUndoesNoLaterOne` is expected to fail. The others are `TestCopyOfAConcurrentSettingUndoesNoLaterOne`, `TestConcurrentMovesOfDifferentCodesAllApply`, `TestLateCopyOfASettingRequestUndoesNoLaterOne`, `TestSettingWithASequenceIsSuperseded`, `TestConcurrentSettingsAllSucceed` and `TestSettingSucceedsAtAGatewayThatIgnoresItsSequence`.
 
 **Cost.** One more request and ordered read for each change.

@@ -78,7 +78,7 @@ func (ledger *Ledger) executeDecision(request *application.Request, index int) p
 		// A vote may have given the debtor to a member whose statement would lack the debit.
 		outcome.reason = payment.ReasonAccountBlocked
 	default:
-		ledger.followMappingMove(reserved, &decision)
+		ledger.followMappingMove(reserved, &decision, payment.Position{Sequence: request.Sequence, Index: outcome.execution.Index})
 		outcome.reason = s.statuses.checkAccount(int(reserved.creditor), payment.AccountCreditsBlocked)
 	}
 	result := payment.Result{

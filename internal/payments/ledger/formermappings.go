@@ -12,7 +12,7 @@ import (
 type formerMapping struct {
 	Code    paddedBankCode
 	Account uint32
-	// End is the position of the instruction that replaced Account, and EndDay its business day.
+	// End is the position of the instruction that replaced Account, and EndDay its business day, or that of a later payment to Account.
 	End    payment.Position
 	EndDay payment.Date
 }
@@ -52,6 +52,25 @@ func (t *formerMappingTable) findAccount(code paddedBankCode, position payment.P
 		}
 	}
 	return 0, false
+}
+
+// findLastOwnMapping returns the last former mapping of code whose account belongs to member and that ended before position, or nil.
+func (t *formerMappingTable) findLastOwnMapping(code paddedBankCode, position payment.Position, member int, owners accountOwners) *formerMapping {
+	mappings := t.byCode[code]
+	for index := len(mappings) - 1; index >= 0; index-- {
+		if former := &mappings[index]; former.End.Compare(position) < 0 && owners.getOwner(former.Account) == member {
+			return former
+		}
+	}
+	return nil
+}
+
+// extendMapping keeps former, which is in the table, until day leaves the duplicate window.
+func (t *formerMappingTable) extendMapping(former *formerMapping, day payment.Date) {
+	if former.EndDay < day {
+		former.EndDay = day
+		t.encoded = nil
+	}
 }
 
 // dropMappings removes the mappings that ended before cutoff.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"testing"
-	"time"
 
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
@@ -47,25 +46,4 @@ func TestEveryCodeThatVersion5MappedIsListed(t *testing.T) {
 	h.beginVersion6()
 	listedCount := countListedCodes()
 	knownbug.ExpectFailure(t, "W3013", func(t testing.TB) { require.Equal(t, listedCount, codeCount) })
-}
-
-func TestPaymentThatWasAcceptedAfterItsCodeChangedOwnerCanBeReturned(t *testing.T) {
-	h, payer, bank := newMappingHarness(t)
-	h.beginVersion6()
-	bank.requireReason(payment.AppendSetAcceptance(nil, payment.AcceptanceManual), payment.ReasonNone)
-	bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonNone)
-	instant := payment.Transfer{Creditor: customerIBAN, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(h.block.Time.Add(time.Second))}
-	decision := payment.Decision{Transfer: encodeHiddenTransfer(instant, 0, 1)}
-	payer.requireReason(decision.Transfer, payment.ReasonReserved)
-	decision.Reservation = payment.Position{Sequence: h.block.Sequence, Index: 5}
-	h.applyMotion("bank-code " + germanBankCode + " 2")
-	h.openSession(4, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
-	bank.requireVerdict(decision, payment.VerdictAccept, payment.ReasonNone)
-
-	returned := h.newCustomerReturn()
-	returned.Amount = 5
-	reason := bank.execute(encodeHiddenTransfer(returned, 1, 0)).Reason
-	returned.Debtor = "first"
-	bank.requireReason(encodePayment(returned), payment.ReasonNone)
-	knownbug.ExpectFailure(t, "W3013", func(t testing.TB) { require.Equal(t, reason, payment.ReasonNone) })
 }

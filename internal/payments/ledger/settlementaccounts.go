@@ -114,16 +114,33 @@ func (ledger *Ledger) getDebtorUse(member int, transfer *payment.Instruction) ba
 		return use
 	}
 	original := transfer.CopyOriginal()
-	account, exists := s.formerMappings.findAccount(use.Code, payment.Position{Sequence: original.Sequence, Index: original.Index})
-	if exists && ledger.getAccountOwner(account) == member && s.statuses.getStatus(int(account)) != payment.AccountClosed {
+	account, _ := ledger.findReceivingAccount(&use, payment.Position{Sequence: original.Sequence, Index: original.Index}, member)
+	if use.IsMapped && ledger.getAccountOwner(account) == member && s.statuses.getStatus(int(account)) != payment.AccountClosed {
 		use.SettlementAccount = account
 	}
 	return use
 }
 
+// findReceivingAccount returns the account on which a payment to payee under the code of use settles at position. If the code then
+// belongs to another member, the payment was reserved earlier, and settles on the account of former, the payee's last mapping.
+func (ledger *Ledger) findReceivingAccount(use *bankCodeUse, position payment.Position, payee int) (account uint32, former *formerMapping) {
+	s := ledger.state
+	account, hasMoved := s.formerMappings.findAccount(use.Code, position)
+	if !hasMoved {
+		account = use.SettlementAccount
+	}
+	if !use.IsMapped || ledger.getAccountOwner(account) == payee {
+		return account, nil
+	}
+	if former = s.formerMappings.findLastOwnMapping(use.Code, position, payee, accountOwners{&ledger.table, s.directory}); former != nil {
+		account = former.Account
+	}
+	return account, former
+}
+
 // followMappingMove makes an accepted payment settle on the account to which its payee has moved the creditor's bank code
-// since the reservation. A return finds that account by the position of the decision.
-func (ledger *Ledger) followMappingMove(reserved *reservation, decision *payment.Decision) {
+// since the reservation. A return finds that account by position, which is that of the decision.
+func (ledger *Ledger) followMappingMove(reserved *reservation, decision *payment.Decision, position payment.Position) {
 	s := ledger.state
 	if len(s.formerMappings.byCode) == 0 {
 		return
@@ -134,9 +151,15 @@ func (ledger *Ledger) followMappingMove(reserved *reservation, decision *payment
 		return
 	}
 	use := s.bankCodes.getUse(padBankCode(transfer.Creditor))
-	_, hasMoved := s.formerMappings.findAccount(use.Code, decision.Reservation)
-	if hasMoved && ledger.getAccountOwner(use.SettlementAccount) == int(reserved.payee) {
-		reserved.creditor = use.SettlementAccount
+	if _, hasMoved := s.formerMappings.findAccount(use.Code, decision.Reservation); !hasMoved {
+		return
+	}
+	account, former := ledger.findReceivingAccount(&use, position, int(reserved.payee))
+	if ledger.getAccountOwner(account) == int(reserved.payee) {
+		reserved.creditor = account
+	}
+	if former != nil {
+		s.formerMappings.extendMapping(former, s.calendar.Today)
 	}
 }
 

@@ -201,3 +201,32 @@ func TestListedSettingsRepeatAMoveFromAnIBANUnderTheCode(t *testing.T) {
 	bank.requireReason(requireValue(payment.AppendSetStatus(nil, germanIBAN, payment.AccountClosed)), payment.ReasonNone)
 	require.DeepEqual(t, h.ledger.ListMemberSettings(), []MemberSetting{second})
 }
+
+func TestPaymentThatWasAcceptedAfterItsCodeChangedOwnerCanBeReturned(t *testing.T) {
+	for _, lastAccount := range []string{"first", "second"} {
+		h, payer, bank := newMappingHarness(t)
+		h.beginVersion6()
+		h.block.Time = time.Date(2027, 1, 8, 23, 59, 50, 0, time.UTC)
+		bank.requireReason(payment.AppendSetAcceptance(nil, payment.AcceptanceManual), payment.ReasonNone)
+		bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonNone)
+		instant := payment.Transfer{Creditor: customerIBAN, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(h.block.Time.Add(time.Minute))}
+		decision := payment.Decision{Transfer: encodeHiddenTransfer(instant, 0, 1)}
+		payer.requireReason(decision.Transfer, payment.ReasonReserved)
+		decision.Reservation = payment.Position{Sequence: h.block.Sequence, Index: 5}
+		bank.requireReason(encodeMapping(germanBankCode, lastAccount), payment.ReasonNone)
+		h.applyMotion("bank-code " + germanBankCode + " 2")
+		newOwner := h.openSession(4, 1).claimFence()
+		newOwner.requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
+		// The payment can be returned for a day longer than the move would be kept.
+		h.block.Time = h.block.Time.Add(20 * time.Second)
+		bank.requireVerdict(decision, payment.VerdictAccept, payment.ReasonNone)
+		returned := h.newCustomerReturn()
+		require.Equal(t, bank.getBalance(lastAccount), 10)
+
+		h.block.Time = h.block.Time.AddDate(0, 0, 2)
+		payer.requireReason(encodeHiddenTransfer(returned, 0, 0), payment.ReasonNotAuthorized)
+		bank.requireReason(encodeHiddenTransfer(returned, 1, 0), payment.ReasonNone)
+		require.Equal(t, bank.getBalance(lastAccount), 0)
+		require.Equal(t, newOwner.getBalance(getGeneratedID(2)), payment.GeneratedBalance)
+	}
+}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"math"
 	"maps"
 	"time"
 
@@ -65,7 +66,8 @@ func (l *sequentialLedger) describeAccount(account ledgerAccount) payment.Result
 
 func (l *sequentialLedger) executeSequencedSetting(call *ledgerCall, data []byte) payment.Result {
 	readSequence, setting, _ := payment.DecodeSequencedSetting(data)
-	if readSequence < l.acceptance.settingSequences[call.getMember()] {
+	lastSequence := l.acceptance.settingSequences[call.getMember()]
+	if readSequence < lastSequence || readSequence == lastSequence && call.committee.Version >= protocol.Version6 && l.mayUndoSetting(call, readSequence, setting) {
 		return payment.Result{Reason: payment.ReasonExpired}
 	}
 	result := l.executeAcceptanceInstruction(call, setting)
@@ -73,6 +75,16 @@ func (l *sequentialLedger) executeSequencedSetting(call *ledgerCall, data []byte
 		l.acceptance.settingSequences[call.getMember()] = min(readSequence, call.sequence)
 	}
 	return result
+}
+
+func (l *sequentialLedger) mayUndoSetting(call *ledgerCall, readSequence uint64, setting []byte) bool {
+	if payment.Kind(setting[0]) == payment.KindSetAcceptance {
+		return l.acceptance.modes[call.getMember()] != payment.AcceptanceMode(setting[1])
+	}
+	code, accountID, _ := payment.DecodeSetSettlementAccount(setting)
+	account, reason := l.findAccount(call.committee.Version, accountID, call.getMember())
+	isMove := reason == payment.ReasonNone && account.owner == call.getMember() && account.index != l.acceptance.settlementAccounts[string(code)].index
+	return isMove && l.hasMovedAfter(string(code), payment.Position{Sequence: readSequence, Index: math.MaxUint32})
 }
 
 func (l *sequentialLedger) executeAcceptanceInstruction(call *ledgerCall, data []byte) payment.Result {

@@ -86,6 +86,9 @@ func (g *acceptanceGenerator) generateInstruction(t *testing.T) (member int, ins
 	switch {
 	case choice < 2:
 		instruction = payment.AppendSetAcceptance(nil, []payment.AcceptanceMode{0, 1, 1, 1, 1, 2}[g.IntN(6)])
+		if g.sequence > 64 && g.sequence%3 == 0 {
+			instruction = payment.AppendSequencedSetting(nil, g.sequence-g.sequence%64-1, instruction)
+		}
 	case choice < 4:
 		instruction = payment.AppendReadPosition(nil)
 	case choice == 4:
@@ -116,6 +119,10 @@ func (g *acceptanceGenerator) generateMappingInstruction(member int) (instructio
 		instruction, _ = payment.AppendSetStatus(nil, accountID, payment.AccountStatus(g.IntN(2)*g.IntN(5)))
 	default:
 		instruction, _ = payment.AppendSetSettlementAccount(nil, payment.GetBankCode(g.generateIBAN()), accountID)
+		// Many settings read the same block.
+		if readSequence := g.sequence - g.sequence%64; g.sequence%3 == 0 && readSequence > 0 {
+			instruction = payment.AppendSequencedSetting(nil, readSequence-1, instruction)
+		}
 	}
 	return instruction
 }
@@ -140,7 +147,10 @@ func TestBothLedgersAgreeOnReservationsAndSettlementAccounts(t *testing.T) {
 	}
 }
 
-// compareAcceptanceHistories adds, from version 6, short business days, returns, a new key and a reassignment.
+// acceptanceMotions is by block.
+var acceptanceMotions = map[uint64]string{200: "bank-code NLABNA 0", 250: "bank-code NLINGB 1", 300: "bank-code NLABNA 1", 401: "reassign-accounts 2 0"}
+
+// compareAcceptanceHistories adds, from version 6, short business days, returns, a new key and acceptanceMotions.
 func compareAcceptanceHistories(t *testing.T, version protocol.Version) {
 	finalReasons, reasons := map[payment.Reason]bool{}, map[payment.Reason]bool{}
 	hiddenSettlementCount := 0
@@ -180,8 +190,8 @@ func compareAcceptanceHistories(t *testing.T, version protocol.Version) {
 				product.BeginEpoch(epoch)
 				committee.ClientKeys = append(committee.ClientKeys, protocol.ClientKey{Member: 1})
 			}
-			if version >= protocol.Version6 && sequence == 401 {
-				words := strings.Fields("reassign-accounts 2 0")
+			if motion := acceptanceMotions[sequence]; version >= protocol.Version6 && motion != "" {
+				words := strings.Fields(motion)
 				product.ApplyMotion(application.Context{Sequence: sequence, Time: g.now, Version: int(version)}, words)
 				blockTime := protocol.Timestamp(g.now.UnixNano())
 				motions{&replay{committee: committee, sequence: sequence, blockTime: blockTime, ledger: reference}}.ApplyMotion(0, words)

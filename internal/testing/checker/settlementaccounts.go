@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -16,33 +17,61 @@ type mappingMove struct {
 
 // findDebtorSettlementAccount resolves the bank code that is the debtor of the transfer that member signed.
 func (l *sequentialLedger) findDebtorSettlementAccount(member int) (ledgerAccount, payment.Reason) {
-	original := l.instruction.CopyOriginal()
-	moves := l.acceptance.mappingMoves[string(l.instruction.Account)]
-	index := slices.IndexFunc(moves, func(move mappingMove) bool {
-		return move.day >= l.cutoff && move.position.Compare(payment.Position{Sequence: original.Sequence, Index: original.Index}) > 0
-	})
-	if l.instruction.Purpose == payment.PurposeReturn && index >= 0 {
-		account := moves[index].previous
-		account.owner = l.getOwner(account.owner)
-		if account.owner == member && l.statuses[account.index] != payment.AccountClosed {
-			return account, payment.ReasonNone
-		}
+	code := string(l.instruction.Account)
+	current, reason := l.findSettlementAccount(l.instruction.Account)
+	if l.instruction.Purpose != payment.PurposeReturn || reason != payment.ReasonNone {
+		return current, reason
 	}
-	return l.findSettlementAccount(l.instruction.Account)
+	original := l.instruction.CopyOriginal()
+	position := payment.Position{Sequence: original.Sequence, Index: original.Index}
+	moves := l.acceptance.mappingMoves[code]
+	received := current
+	if index := slices.IndexFunc(moves, func(move mappingMove) bool { return move.day >= l.cutoff && move.position.Compare(position) > 0 }); index >= 0 {
+		received = moves[index].previous
+	}
+	if own := l.findLastOwnMove(code, member, position); l.getOwner(received.owner) != member && own != nil {
+		received = own.previous
+	}
+	if received.owner = l.getOwner(received.owner); received.owner == member && l.statuses[received.index] != payment.AccountClosed {
+		return received, payment.ReasonNone
+	}
+	return current, payment.ReasonNone
 }
 
-// followMappingMove gives reserved, at position, the settlement account that its payee has set for its creditor since.
+// findLastOwnMove returns the last unexpired move of code from an account of member that precedes position, or nil.
+func (l *sequentialLedger) findLastOwnMove(code string, member int, position payment.Position) (last *mappingMove) {
+	moves := l.acceptance.mappingMoves[code]
+	for index, move := range moves {
+		if move.day >= l.cutoff && move.position.Compare(position) < 0 && l.getOwner(move.previous.owner) == member {
+			last = &moves[index]
+		}
+	}
+	return last
+}
+
+// hasMovedAfter reports whether code has an unexpired move after position.
+func (l *sequentialLedger) hasMovedAfter(code string, position payment.Position) bool {
+	return slices.ContainsFunc(l.acceptance.mappingMoves[code], func(move mappingMove) bool { return move.day >= l.cutoff && move.position.Compare(position) > 0 })
+}
+
+// followMappingMove gives reserved, at position, the last settlement account that its payee has set for its creditor.
 func (l *sequentialLedger) followMappingMove(reserved *ledgerReservation, position payment.Position) {
-	moves := l.acceptance.mappingMoves[reserved.transfer.Creditor]
-	if len(moves) == 0 {
+	code := reserved.transfer.Creditor
+	if !l.hasMovedAfter(code, position) {
 		return
 	}
 	var transfer payment.Instruction
 	_ = transfer.Decode(reserved.data) // It was valid when it was reserved.
-	last := moves[len(moves)-1]
-	current, _ := l.findSettlementAccount(transfer.Creditor)
-	if transfer.Envelope.HidesCreditor && last.position.Compare(position) > 0 && last.day >= l.cutoff && current.owner == reserved.creditor.owner {
+	if !transfer.Envelope.HidesCreditor {
+		return
+	}
+	payee := reserved.creditor.owner
+	if current, _ := l.findSettlementAccount(transfer.Creditor); current.owner == payee {
 		reserved.creditor = current
+	} else if own := l.findLastOwnMove(code, payee, payment.Position{Sequence: math.MaxUint64}); own != nil {
+		reserved.creditor = own.previous
+		reserved.creditor.owner = payee
+		own.day = l.today
 	}
 }
 
