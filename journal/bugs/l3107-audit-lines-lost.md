@@ -17,8 +17,20 @@ Independent tests of durability and of access control found these on real cluste
 
 Checking the path is not enough. `gzip`, and `mv` to another volume, read the file and delete it later, so lines that were written and checked in between are in neither
 place. The gateway still has the deleted file open, and writes it back whole under its name. The next move then replaces the incomplete copy and makes no duplicates.
-Giving the current file another suffix was rejected, because the manual of v0.5.0 has operators search and copy `*.jsonl`. A file that ends by its size
-between the copy and the deletion can still lose its last lines, so the manual says to leave the newest file.
+Giving the current file another suffix was rejected, because the manual of v0.5.0 has operators search and copy `*.jsonl`.
+
+That still lost the last lines of a file that ended by its size between the copy and the deletion, because the gateway had closed it. It now keeps a finished file open for as long as its access time shows
+a read before the last write and none after it, and writes it back if it is deleted in that state. The check is two `stat` calls a second for such a file, outside the lock of the writes.
+
+| Rejected | Why |
+|---|---|
+| Write back every file that is deleted soon after it ends | The documented move of finished files would bring them back, and a slow copy outlasts any delay |
+| Rename a file when it ends, or keep a hard link | Both would also survive a restart. But a continuous backup would store every file under two names |
+| End a file once another program opens it | A log shipper opens each new file, so every write would begin one |
+| inotify in place of the access time | It would work under `noatime`, but takes one of a user's 128 instances for each gateway |
+
+Lines are still lost if the gateway stops between the copy and the deletion, if another program reads the finished file in between, if 16 later files are in the same state, or if the read leaves no access time.
+So the manual still says to leave the newest file. `TestFileThatIsCopiedAndDeletedAcrossARestartLosesNoLine` is expected to fail.
 
 ## What is still logged without an effect
 

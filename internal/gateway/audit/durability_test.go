@@ -15,6 +15,7 @@ import (
 
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/auditfile"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -92,6 +93,73 @@ func TestMovingTheCurrentFileLosesNoLine(t *testing.T) {
 			require.Equal(t, listTokenNames(t, targetDirectory), test.expectedMoved)
 		})
 	}
+}
+
+// copyUntilAccessed copies the files of log until that has changed the access time of the one at path, whose clock is coarse.
+func copyUntilAccessed(t *testing.T, log *Log, path string) {
+	t.Helper()
+	var volume unix.Statfs_t
+	require.NoError(t, unix.Statfs(path, &volume))
+	if volume.Flags&unix.ST_NOATIME != 0 {
+		t.Skip("the temporary directory is mounted with noatime")
+	}
+	require.WaitUntil(t, time.Minute, "the access time follows the last write", func() bool {
+		require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(log.config.Directory)))
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		return getAccessTime(info).After(info.ModTime())
+	})
+}
+
+func TestFileThatIsCopiedAndFinishedAndDeletedLosesNoLine(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCopiedEarly, isCopiedLate bool
+		expectedKept                string
+	}{
+		"incomplete copy":       {true, false, "before during after"},
+		"backup, and then move": {true, true, "after"},
+		"move":                  {false, true, "after"},
+		"deletion":              {false, false, "after"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := newTestLog(t, t.TempDir(), 0)
+			require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}))
+			path := log.current.Name()
+			if test.isCopiedEarly {
+				copyUntilAccessed(t, log, path)
+			}
+			require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "during"}))
+			// A full file ends in the same way.
+			log.finishFile()
+			require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "after"}))
+			for range 3 {
+				log.maintainFiles(t.Context(), false)
+			}
+			if test.isCopiedLate {
+				copyUntilAccessed(t, log, path)
+			}
+			require.NoError(t, os.Remove(path))
+			log.maintainFiles(t.Context(), false)
+			require.Equal(t, listTokenNames(t, log.config.Directory), test.expectedKept)
+			require.Equal(t, len(log.retained), 0)
+		})
+	}
+}
+
+// No process holds the file once the gateway has stopped.
+func TestFileThatIsCopiedAndDeletedAcrossARestartLosesNoLine(t *testing.T) {
+	log := newTestLog(t, t.TempDir(), 0)
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}))
+	path := log.current.Name()
+	copyUntilAccessed(t, log, path)
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "during"}))
+	log.maintainFiles(t.Context(), true)
+	restarted := newTestLog(t, log.config.Directory, 0)
+	require.NoError(t, restarted.repairEarlierFiles(t.Context()))
+	require.NoError(t, os.Remove(path))
+	restarted.maintainFiles(t.Context(), false)
+	kept := listTokenNames(t, log.config.Directory)
+	knownbug.ExpectFailure(t, "L3107", func(t testing.TB) { require.Equal(t, kept, "before during") })
 }
 
 func TestTruncationByAnotherProgramIsReported(t *testing.T) {

@@ -34,6 +34,8 @@ type logFile struct {
 	*os.File
 	number uint64
 	size   int64
+	// creationAccessTime is the access time of the file until another program reads it.
+	creationAccessTime time.Time
 }
 
 // createFile returns a file whose number exceeds lastNumber and those in directory.
@@ -59,12 +61,14 @@ func createFile(directory string, lastNumber uint64, isSynchronous bool) (*logFi
 	if err != nil {
 		return nil, err
 	}
-	if isSynchronous {
-		if err := syncDirectories(directory); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
+	info, err := file.Stat()
+	if err == nil && isSynchronous {
+		err = syncDirectories(directory)
 	}
-	return &logFile{File: file, number: lastNumber + 1}, nil
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &logFile{File: file, number: lastNumber + 1, creationAccessTime: getAccessTime(info)}, nil
 }
 
 func syncDirectories(directory string) error {

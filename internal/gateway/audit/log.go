@@ -44,6 +44,9 @@ type Log struct {
 	hasFailed                      atomic.Bool
 	writeDuration                  atomic.Int64
 
+	// retained holds the finished files that closeFiles has kept open, the oldest first. Only maintainFiles uses it.
+	retained []*logFile
+
 	// pending holds the calls of WriteEntries that no write has taken, in order.
 	pendingMutex sync.Mutex
 	pending      []*pendingWrite

@@ -75,8 +75,9 @@ func (l *Log) maintainFiles(ctx context.Context, isLast bool) {
 
 	var err error
 	for _, file := range finished {
-		err = errors.Join(err, file.Sync(), file.restoreIfDeleted(), file.Close())
+		err = errors.Join(err, file.Sync())
 	}
+	err = errors.Join(err, l.closeFiles(finished, isLast))
 	if current != nil && hasWritten && !l.config.IsSynchronous {
 		err = errors.Join(err, current.Sync())
 	}

@@ -2,8 +2,8 @@ package checker
 
 import (
 	"bytes"
-	"math"
 	"maps"
+	"math"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
