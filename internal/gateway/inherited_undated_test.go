@@ -79,3 +79,17 @@ func TestOnlyADatedPaymentBypassesAnOfflineUndatedPaymentOfAPredecessor(t *testi
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Repeated, true)
 }
+
+func TestSuccessorPaysBesideReplicasThatLackTheQueryForUndatedPayments(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version5)
+	old := newPayment("old", "1")
+	cluster.startPayer().requireSettled(old)
+	cluster.advanceDays(windowDays + 1)
+	cluster.lacksUndatedQuery.Store(true)
+	successor := cluster.startSuccessor()
+	successor.requireSettled(newSuccessorPayment("own"))
+	cluster.lacksUndatedQuery.Store(false)
+	predecessors := successor.gateway.returns.Predecessors
+	require.WaitUntil(t, 2*time.Minute, "the gateway asks again", func() bool { return len(predecessors.ListUnexpired(payment.CurrentDay)) == 1 })
+	successor.requireOutcomes("repeated", old)
+}

@@ -69,6 +69,9 @@ func (s scriptedSource) queryApplication(key protocol.KeyID, payload []byte) que
 	if len(payload) > 0 && payload[0] == payment.AppendFindDay(nil, 0)[0] {
 		c.dayQueryCount.Add(1)
 	}
+	if _, isUndatedQuery := payment.DecodeQueryLastUndated(payload); isUndatedQuery && c.lacksUndatedQuery.Load() {
+		payload = []byte{0}
+	}
 	// The bank codes and the fundings are still those of genesis.
 	isStale := c.hasStaleQueries.Load() || s.id == 0 && c.hasStaleOwnReplica.Load()
 	_, isForBankCodes := payment.DecodeQueryBankCodes(payload)

@@ -16,6 +16,8 @@ The ledger cannot check a link without holding every payment of the window. The 
 | Earlier returns leave enough | None | The index of incoming payments holds no returns. Adding them changes its format and checkpoints, so every member would rebuild it at the upgrade. Without it, each page with a return scans up to a window of incoming payments |
 
 A mark from the first fact alone would make an unmarked return look verified, although the repeated one passes it. A complete fix is possible, with that index and a query for a former member's successor.
+It is also a new field of the API, and makes each stream that meets a return wait for an index that may be deferred or take hours, or else report that return as unchecked.
+A second review, on paper, tried the ledger again: a sum for each returned original would stop a repeat, but a faulty member could add an entry with every instruction, and a bound would refuse ordinary returns.
 Until then the payer adds up the returns of each of its payments, as the manual says.
 
 **Test.** An expected failure in `TestStreamOfThePayerMarksARepeatedReturn`.

@@ -32,3 +32,11 @@ Tests: `TestStrictPaymentStreamStopsAtAnExpiredDateBesideARetainedPartition` and
 **A lost outbox was not rebuilt with only the duplicate window online.** This is not fixed. The accepted payment is within its window, but its ID is only in the block of its reservation, and the partition's digest
 proves the day only as a whole. Paying without that partition would bring this bug back after a lost disk. The manual now says to keep the day before the window online too.
 `TestOutboxWithARetainedPartitionIsRebuiltFromTheDuplicateWindow` expects the failure with the window alone, and requires the rebuild with that day.
+
+A second review looked for a rebuild without that day, on paper. No payment goes wrong meanwhile: the gateway names the block and waits, or restores a checkpoint.
+
+| Option | Why not |
+|---|---|
+| Take the payment from its decision, which repeats the transfer and is within the window | No digest covers decisions, so nothing would prove that the gateway has found all of them. An outbox and its checkpoints would also have to be valid with a partial partition, which a gateway of v0.5.0 discards as damaged |
+| Repeat the transfer in the outcome record, which is in the decision's partition | That is a new encoding. It is the clean fix, for a protocol version that refuses gateways of v0.5.0, and would replace the retention |
+| Order a cancellation of the payment on the day of the decision, to hold its ID there | A gateway would then report a settled payment as cancelled |

@@ -209,7 +209,10 @@ func (x *Index) runStep(ctx context.Context, target protocol.Sequence) error {
 		x.backlog = backlog{}
 		return nil
 	}
-	if x.backlog.isHistoryMissing = x.cursor == cursor; stepContext.Err() != nil && !x.isUndated {
+	if x.backlog.isHistoryMissing = x.cursor == cursor; stepContext.Err() != nil {
+		if x.isUndated {
+			return x.newProgressError(x.cursor, x.retirement)
+		}
 		return fmt.Errorf("the index is catching up, and has reached block %d", x.cursor)
 	}
 	return err

@@ -37,11 +37,9 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 		if last, err = x.queryLastUndated(ctx); err != nil {
 			return err
 		}
-		if x.isEmpty.Store(last == 0); last == 0 {
-			// The state keeps no cursor, so that upgraded replicas are asked again.
-			x.publishStore(x.store, x.retirement)
-			return nil
-		}
+		// The state keeps no cursor yet, so that the next step asks replicas that may have been upgraded.
+		x.publishStore(x.store, x.retirement-last)
+		x.isEmpty.Store(last == 0)
 	}
 	for blockCount := protocol.Sequence(1); last > 0; {
 		first := last - min(blockCount, last) + 1
