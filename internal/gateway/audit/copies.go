@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -29,7 +30,7 @@ func (f *logFile) mayHaveIncompleteCopy(info fs.FileInfo) bool {
 // closeFiles takes the newly finished files. It closes each of them and of l.retained, unless that is still at its path and may have
 // an incomplete copy. It first restores a deleted one whose copy may be incomplete.
 func (l *Log) closeFiles(finished []*logFile, isLast bool) (failure error) {
-	files := append(l.retained, finished...)
+	files := slices.Concat(l.retained, finished)
 	l.retained = nil
 	for index, file := range files {
 		named, namedError := os.Stat(file.Name())
