@@ -46,3 +46,4 @@ Only programs and rules of v0.5.0 cause these.
 
 Tests: `internal/payments/ledger/settlementaccounts_test.go`, and the comparison with the checker's ledger. `TestMovedBankCodeKeepsItsMappingUntilTheNewMemberSetsOne` required
 `not_authorized` for the previous owner's return, and now requires that it debits that owner's account.
+`TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited` required that a payment accepted after two moves settled on the account of its reservation, and now requires the payee's last one, which its return debits.

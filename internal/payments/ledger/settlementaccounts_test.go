@@ -100,7 +100,7 @@ func TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited(t *testing.T) {
 	h.applyMotion("bank-code " + germanBankCode + " 2")
 	h.openSession(4, 1).requireReason(encodeMapping(germanBankCode, getGeneratedID(2)), payment.ReasonNone)
 	bank.requireVerdict(decisions[1], payment.VerdictAccept, payment.ReasonNone)
-	require.Equal(t, [2]int64{bank.getBalance("first"), bank.getBalance("second")}, [2]int64{10, 0})
+	require.Equal(t, [2]int64{bank.getBalance("first"), bank.getBalance("second")}, [2]int64{0, 10})
 }
 
 func TestMovesAreLimitedForEachOwnerWithinTheWindow(t *testing.T) {
