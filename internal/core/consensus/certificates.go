@@ -4,15 +4,8 @@ import (
 	"maps"
 
 	"mirova.example/viewsync/internal/core/environment"
-	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
-
-// tallyKey names the votes of one phase and sequence of the entered view.
-type tallyKey struct {
-	phase    protocol.Phase
-	sequence protocol.Sequence
-}
 
 func (e *Engine) getHighestCertifiedID() protocol.BlockID {
 	if e.highestCertificate == nil {
@@ -56,7 +49,7 @@ func (e *Engine) AddCertificate(certificate *protocol.Certificate) {
 		e.recordStages(environment.StageCommitCertificate, e.chain.GetCertifiedID(), id)
 		e.chain.AddCommitCertificate(certificate)
 		e.sampleLatency(&e.blockInterval.CommitLatency, id)
-		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *protocol.Collector[*protocol.Vote]) bool { return key.sequence <= id.Sequence })
+		maps.DeleteFunc(e.view.tallies, func(key tallyKey, _ *tally) bool { return key.sequence <= id.Sequence })
 		// Proposals outlive their commit for a while, so that a conflicting one is still recognized.
 		maps.DeleteFunc(e.view.proposals, func(sequence protocol.Sequence, _ *proposedBlock) bool { return sequence+4 <= id.Sequence })
 	}
@@ -145,46 +138,4 @@ func (e *Engine) routeVote(vote *protocol.Vote) {
 		return
 	}
 	e.HandleVote(e.identity.Self, vote)
-}
-
-// HandleVote counts a vote. Signatures are checked in one batch when a quorum has voted for a block.
-func (e *Engine) HandleVote(from protocol.MemberID, vote *protocol.Vote) {
-	if !e.verifier.IsSignedBySender(from, vote) || !e.isInWindow(vote.Block) || !e.advancesState(vote.Phase, vote.Block) {
-		return
-	}
-	key := tallyKey{phase: vote.Phase, sequence: vote.Block.Sequence}
-	tally := e.view.tallies[key]
-	if tally == nil {
-		tally = protocol.NewCollector[*protocol.Vote](e.committee)
-		e.view.tallies[key] = tally
-	}
-	if first := tally.Get(from); first != nil {
-		e.recordVoteEquivocation(first, vote)
-		return
-	}
-	tally.Put(vote)
-	e.certifyTally(tally, vote.Phase, vote.Block)
-}
-
-func (e *Engine) certifyTally(tally *protocol.Collector[*protocol.Vote], phase protocol.Phase, id protocol.BlockID) {
-	quorum := e.committee.Quorum()
-	votes := tally.Select(quorum, func(vote *protocol.Vote) bool { return vote.Block == id })
-	if votes == nil {
-		return
-	}
-	votes = votes[:quorum]
-	peers.VerifySelection(e.verifier, tally, votes, func(areValid bool) {
-		if !areValid {
-			e.certifyTally(tally, phase, id)
-			return
-		}
-		certificate := &protocol.Certificate{Phase: phase, Block: id, Signatures: make([]protocol.ReplicaSignature, quorum)}
-		for index, vote := range votes {
-			certificate.Signatures[index] = vote.ReplicaSignature
-		}
-		if e.committee.Leader(id.View) == e.identity.Self && e.advancesState(phase, id) {
-			e.sendCertificate(certificate)
-		}
-		e.AddCertificate(certificate)
-	})
 }

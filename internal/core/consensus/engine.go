@@ -86,7 +86,7 @@ type viewState struct {
 	// isCounted is set once a write of that promise has advanced the counter.
 	isCounted bool
 	proposals map[protocol.Sequence]*proposedBlock
-	tallies   map[tallyKey]*protocol.Collector[*protocol.Vote]
+	tallies   map[tallyKey]*tally
 	// lastPrepare and lastCommit are the last votes sent, and lastCommitted the last block for which a
 	// COMMIT was queued.
 	lastPrepare   *protocol.Vote

@@ -153,6 +153,9 @@ func (e *Engine) prepareNextBlock() bool {
 		e.sendVote(protocol.PhasePrepare, id)
 		e.schedule.RecordPrepareSent(entry.ProposedAt)
 	})
+	if t := e.view.tallies[tallyKey{phase: protocol.PhasePrepare, sequence: id.Sequence}]; t != nil {
+		e.certifyTally(t, protocol.PhasePrepare, id)
+	}
 	return true
 }
 

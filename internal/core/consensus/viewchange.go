@@ -14,7 +14,7 @@ func (e *Engine) enterView(view protocol.View) {
 	e.votes.EnterView(view)
 	e.view = viewState{
 		enteredAt: e.runtime.Now(), hasNewClaims: true,
-		proposals: map[protocol.Sequence]*proposedBlock{}, tallies: map[tallyKey]*protocol.Collector[*protocol.Vote]{},
+		proposals: map[protocol.Sequence]*proposedBlock{}, tallies: map[tallyKey]*tally{},
 	}
 	e.clock.RecordPrepare(e.getViewRank())
 	e.view.selector = e.onViewEntered(view)
