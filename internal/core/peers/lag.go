@@ -88,9 +88,11 @@ func (t *Table) RecordOwnProgress(lastExecuted protocol.Sequence, isVoting bool)
 }
 
 // UpdateLoadShare returns the load share, from 0 to 1. It is called at each tick. The share is 1 unless isLoadHeavy.
-func (t *Table) UpdateLoadShare(isLoadHeavy bool) float64 {
+// Only a voter that returns from an absence causes a share below protectedShare. If that is above 1, it multiplies such a share.
+func (t *Table) UpdateLoadShare(isLoadHeavy bool, protectedShare float64) float64 {
 	// burstShare is the lowest share of the voters that the shared reserve may pay for.
 	burstShare := 1.0
+	rejoinShare := 1.0
 	share := 1.0
 	for _, voter := range t.committee.ListVoters() {
 		if !t.updateLag(voter, isLoadHeavy) || !isLoadHeavy {
@@ -100,14 +102,15 @@ func (t *Table) UpdateLoadShare(isLoadHeavy bool) float64 {
 		claimedShare := computeShare(float64(meter.getLag()) / float64(t.committee.BaseTimeout))
 		switch {
 		case t.clock.Now() < meter.reserveUntil:
-			share = min(share, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
+			rejoinShare = min(rejoinShare, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
 		case claimedShare > 0:
 			burstShare = min(burstShare, claimedShare)
 		default:
 			share = min(share, MinSustainedShare)
 		}
 	}
-	t.timing.loadShare = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, burstShare))
+	share = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, max(burstShare, protectedShare)))
+	t.timing.loadShare = min(max(share, protectedShare), rejoinShare*max(protectedShare, 1), 1)
 	return t.timing.loadShare
 }
 

@@ -16,7 +16,8 @@ type lagModel struct {
 	table     *Table
 	certified float64
 	// shares delays the effect of a share by the time that admitted requests spend in queues.
-	shares []float64
+	shares         []float64
+	protectedShare float64
 }
 
 func newLagModel(voterCount int) *lagModel {
@@ -33,7 +34,7 @@ func (m *lagModel) runTick(isLoadHeavy bool) float64 {
 	m.clock.now += m.table.timing.TickInterval()
 	m.certified += m.shares[0] * m.getTickMs()
 	m.table.Tick(0, protocol.Sequence(m.certified))
-	share := m.table.UpdateLoadShare(isLoadHeavy)
+	share := m.table.UpdateLoadShare(isLoadHeavy, m.protectedShare)
 	m.shares = append(m.shares[1:], share)
 	return share
 }
@@ -114,7 +115,7 @@ func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
 func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
 	for absence, expectedZeroTime := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: maxRejoinTime - 1500*time.Millisecond} {
 		model := newLagModel(4)
-		model.table.UpdateLoadShare(false)
+		model.table.UpdateLoadShare(false, 0)
 		model.reportProgress(1, 0)
 		var zeroTime time.Duration
 		for returnAt := model.clock.now + absence; model.clock.now < time.Minute; {
@@ -134,7 +135,7 @@ func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
 func TestTenVotersThatWereNotAbsentShareOneReserve(t *testing.T) {
 	const byzantineCount, turnTime, claimedLag = 10, 20 * time.Second, 1400 * time.Millisecond
 	model := newLagModel(31)
-	model.table.UpdateLoadShare(false)
+	model.table.UpdateLoadShare(false, 0)
 	var spentSeconds float64
 	for byzantineID := range protocol.MemberID(byzantineCount) {
 		model.reportProgress(byzantineID+1, 0)
@@ -155,5 +156,34 @@ func TestTenVotersThatWereNotAbsentShareOneReserve(t *testing.T) {
 	}
 	if spentSeconds < 8 || spentSeconds > 9 {
 		t.Errorf("the lags cost %.1f s below the sustained share, expected 8 to 9 s", spentSeconds)
+	}
+}
+
+func TestOnlyAReturningVoterLowersTheShareBelowTheProtectedOne(t *testing.T) {
+	for _, test := range []struct {
+		absence, expectedLimitedTime time.Duration
+		protectedShare, lowestShare  float64
+	}{
+		{protectedShare: 1.6, lowestShare: 1},
+		{protectedShare: 0.5, lowestShare: 0.5, expectedLimitedTime: 59 * time.Second},
+		{absence: 3 * time.Second, protectedShare: 1.6, lowestShare: 0, expectedLimitedTime: maxRejoinTime},
+	} {
+		model := newLagModel(4)
+		model.protectedShare = test.protectedShare
+		model.table.UpdateLoadShare(false, 0)
+		model.reportProgress(1, 0)
+		lowestShare, limitedTime := 1.0, time.Duration(0)
+		for returnAt := model.clock.now + test.absence; model.clock.now < time.Minute; {
+			if share := model.runTick(true); share < 1 {
+				lowestShare = min(lowestShare, share)
+				limitedTime += model.table.timing.TickInterval()
+			}
+			if model.clock.now >= returnAt {
+				model.reportProgress(1, 0)
+			}
+		}
+		if lowestShare != test.lowestShare || (limitedTime-test.expectedLimitedTime).Abs() > time.Second {
+			t.Errorf("%+v: the share was below 1 for %s, and fell to %.2f", test, limitedTime, lowestShare)
+		}
 	}
 }
