@@ -165,7 +165,8 @@ func (s *gatewaySender) getConnectionLimit() int64 {
 	limit := min(max(int64(s.share*sharedConnections), minGatewayConnections), maxGatewayConnections)
 	limit = min(limit*s.shardCount, sharedConnections)
 	if s.isInstant {
-		return instantConnectionFactor * limit
+		processShare := max(int64(s.share*sharedInstantConnections)*s.shardCount, instantConnectionFactor*minGatewayConnections)
+		return min(instantConnectionFactor*limit, processShare, maxInstantConnections)
 	}
 	return limit
 }

@@ -19,8 +19,10 @@ const (
 	// Of 100 payments, payees reject rejectedPercent and leave undecidedPercent without a decision.
 	rejectedPercent  = 2
 	undecidedPercent = 1
-	// instantConnectionFactor multiplies the connections of a sender, whose calls last three commits, and a few of them instantTimeout.
+	// instantConnectionFactor multiplies the connections of a sender, whose calls last two commits, and a few of them instantTimeout.
 	instantConnectionFactor = 4
+	// The connections of one process, and those of one sender, leave the payees some of 20,000 open files.
+	sharedInstantConnections, maxInstantConnections = 14_000, 8192
 	// decisionInterval is the time for which a payee collects decisions for one request.
 	decisionInterval = 2 * time.Millisecond
 	modeResetTimeout = 5 * time.Second

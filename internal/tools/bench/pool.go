@@ -36,6 +36,9 @@ func (g *Generator) OpenConnections(ctx context.Context, rate int) error {
 	var dials errgroup.Group
 	dials.SetLimit(maxConcurrentDials)
 	for sender, callCount := range callCounts {
+		if sender.isInstant {
+			callCount *= instantConnectionFactor
+		}
 		for range min(int64(callCount), sender.getConnectionLimit()) - sender.workerCount.Load() {
 			if ctx.Err() == nil {
 				dials.Go(sender.addConnectedWorker)
