@@ -50,7 +50,7 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		return nil, refuseCaller(writer, err)
 	}
 	writer.tokenName, writer.caller = caller.TokenName, caller
-	if err := admitConnection(writer, request); err != nil {
+	if err := admitConnection(writer, request); err != nil && !s.admitOverflowDecision(current, request) {
 		return nil, err
 	}
 	if !caller.HasScope(current.scope) && !caller.HasScope(current.alternativeScope) {

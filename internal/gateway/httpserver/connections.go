@@ -21,6 +21,8 @@ const (
 	overflowPollInterval = 250 * time.Millisecond
 	// overflowProblemDuration exceeds the usual interval between two scrapes.
 	overflowProblemDuration = 20 * time.Second
+	// Decisions may take half of the connections that the listener reserves for refusals.
+	overflowDecisionDivisor, maxOverflowDecisions = 16, 512
 )
 
 // admitConnection applies the connection limit to a call that has shown a credential.
@@ -33,6 +35,16 @@ func admitConnection(writer http.ResponseWriter, request *http.Request) error {
 		return api.NewOverloadedError(errors.New("the gateway is at its connection limit"))
 	}
 	return nil
+}
+
+// admitOverflowDecision reports whether to serve a request for current that the connection limit has refused. The member's
+// own waiting payments may hold every connection, while the payments of other members wait for its decisions.
+func (s *Server) admitOverflowDecision(current *route, request *http.Request) bool {
+	if current.pattern != "POST "+api.DecisionsPath {
+		return false
+	}
+	context.AfterFunc(request.Context(), func() { s.overflowDecisionCount.Add(-1) })
+	return s.overflowDecisionCount.Add(1) <= int64(min(s.apiConnections.GetLimit()/overflowDecisionDivisor, maxOverflowDecisions))
 }
 
 func registerConnectionMetrics(registry prometheus.Registerer, connections *listener.Queueing) {

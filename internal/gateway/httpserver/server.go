@@ -141,6 +141,8 @@ type Server struct {
 	streamedLines      *semaphore.Weighted
 
 	loggedDecisions loggedDecisions
+	// overflowDecisionCount counts the running requests that have called admitOverflowDecision.
+	overflowDecisionCount atomic.Int64
 	// knownDay is a payment.Date that the business day has reached, or 0.
 	knownDay atomic.Uint32
 }
