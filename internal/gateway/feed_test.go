@@ -72,6 +72,7 @@ func TestFeedAloneTakesAPaymentToItsOutcomeInTwoCommits(t *testing.T) {
 			})
 			rejection := f.payAndDecide("rejected", false, "AC04")
 			require.Equal(t, rejection.PayeeReason, "AC04")
+			requireSameOutcome(t, f.payee.decidePayment(*rejection.Reservation, true, ""), rejection, true)
 
 			// The record that follows gives the same outcome.
 			f.setScript(nil)

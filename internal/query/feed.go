@@ -43,14 +43,26 @@ const (
 // with each block that has an entry, and with each multiple of FeedPageLength, so correct replicas make equal pages.
 type FeedPage struct {
 	First, Last protocol.Sequence
-	Entries     []Entry
+	// Time is that of block Last. Decoding copies both to each entry.
+	Time    protocol.Timestamp
+	Entries []Entry
 }
 
 // Code implements protocol.Codable.
 func (p *FeedPage) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &p.First)
 	protocol.Uint64(c, &p.Last)
-	protocol.List(c, &p.Entries, maxPageEntries)
+	protocol.Uint64(c, &p.Time)
+	protocol.ListFunc(c, &p.Entries, maxPageEntries, func(entry *Entry) {
+		protocol.Uint32(c, &entry.Index)
+		protocol.Uint16(c, &entry.Member)
+		c.Bytes(&entry.Instruction, protocol.MaxRequestSize)
+		c.Bytes(&entry.Result, protocol.FailureResultSize)
+		if c.IsDecoding() {
+			entry.Sequence = p.Last
+			entry.Time = p.Time
+		}
+	})
 }
 
 // DecodeFeedRequest returns the request in payload, and whether that is valid and of KindFeed.

@@ -1,7 +1,6 @@
 package acceptance
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -41,13 +40,18 @@ func copyReservationEntries(entries []query.Entry, member protocol.MemberID) (co
 			target = copied.final
 			position = result.Decided.Reservation
 		}
-		clone := entry
-		clone.Instruction = bytes.Clone(entry.Instruction)
-		clone.Result = bytes.Clone(entry.Result)
-		target[position] = &clone
+		target[position] = new(cloneEntry(&entry))
 		size += cacheEntryOverhead + len(entry.Instruction) + len(entry.Result)
 	}
 	return copied, size
+}
+
+// cloneEntry returns a copy that does not keep the page of entry in memory.
+func cloneEntry(entry *query.Entry) query.Entry {
+	clone, content := *entry, slices.Concat(entry.Instruction, entry.Result)
+	clone.Instruction = slices.Clip(content[:len(entry.Instruction)])
+	clone.Result = content[len(entry.Instruction):]
+	return clone
 }
 
 func newReservationEntries() reservationEntries {
@@ -92,7 +96,7 @@ type reservationCache struct {
 	current, previous cacheGeneration
 }
 
-// addPage takes the entries of member in blocks, which include all that concern its incoming reservations.
+// addPage takes all entries of member in blocks.
 func (c *reservationCache) addPage(blocks blockRange, entries []query.Entry, member protocol.MemberID) {
 	if c.findMissingBlock(blocks.first) >= blocks.next {
 		return
@@ -100,14 +104,55 @@ func (c *reservationCache) addPage(blocks blockRange, entries []query.Entry, mem
 	added, size := copyReservationEntries(entries, member)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current.ranges == nil || c.current.size+cacheRangeOverhead*len(c.current.ranges) >= cacheGenerationSize {
-		c.previous = c.current
-		c.current = cacheGeneration{reservationEntries: newReservationEntries()}
-	}
+	c.replaceFullGeneration()
 	maps.Copy(c.current.reserved, added.reserved)
 	maps.Copy(c.current.final, added.final)
 	c.current.size += size
 	c.current.addRange(blocks)
+}
+
+// replaceFullGeneration needs the mutex.
+func (c *reservationCache) replaceFullGeneration() {
+	if c.current.reserved == nil || c.current.size+cacheRangeOverhead*len(c.current.ranges) >= cacheGenerationSize {
+		c.previous = c.current
+		c.current = cacheGeneration{reservationEntries: newReservationEntries()}
+	}
+}
+
+// incomingEnding is the entry of a decision without its instruction.
+type incomingEnding struct {
+	reservation payment.Position
+	payer       protocol.MemberID
+	decision    *query.Entry
+}
+
+// addFeedPage takes the member's incoming reservations and their endings in blocks, and retains reserved. An ending needs the
+// transfer of its reservation. If the cache lacks that, it leaves the last of blocks to history.
+func (c *reservationCache) addFeedPage(blocks blockRange, reserved []query.Entry, endings []incomingEnding) {
+	finals := make([]query.Entry, len(endings))
+	last := blocks.next - 1
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replaceFullGeneration()
+	for index := range reserved {
+		c.current.reserved[getPosition(&reserved[index])] = &reserved[index]
+		c.current.size += cacheEntryOverhead + len(reserved[index].Instruction)
+	}
+	for index, ending := range endings {
+		ended := cmp.Or(c.current.reserved[ending.reservation], c.previous.reserved[ending.reservation])
+		if ended == nil {
+			blocks.next = last
+			continue
+		}
+		finals[index] = cloneEntry(ending.decision)
+		finals[index].Member = ending.payer
+		finals[index].Instruction = ended.Instruction
+		c.current.final[ending.reservation] = &finals[index]
+		c.current.size += cacheEntryOverhead
+	}
+	if blocks.first < blocks.next {
+		c.current.addRange(blocks)
+	}
 }
 
 // skipBlocks is findMissingBlock for a caller that holds the mutex.
@@ -128,12 +173,13 @@ func (c *reservationCache) findMissingBlock(sequence protocol.Sequence) protocol
 	return c.skipBlocks(sequence)
 }
 
-// getReserved returns the entry that has reserved a payment at position, or nil. With hasBlock, nil means that there is none.
-func (c *reservationCache) getReserved(position payment.Position) (_ *query.Entry, hasBlock bool) {
+// getReserved returns the entry that has reserved a payment at position, or nil. With isKnown, nil means that there is none.
+func (c *reservationCache) getReserved(position payment.Position) (entry *query.Entry, isKnown bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	sequence := protocol.Sequence(position.Sequence)
-	return cmp.Or(c.current.reserved[position], c.previous.reserved[position]), c.skipBlocks(sequence) > sequence
+	entry = cmp.Or(c.current.reserved[position], c.previous.reserved[position])
+	return entry, entry != nil || c.skipBlocks(sequence) > sequence
 }
 
 // searchFinal returns the entry that has ended reservation. If that is nil, it is in no block from first until before missing.

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/recovery"
@@ -133,20 +132,24 @@ func (s *Service) followFeed(ctx context.Context) {
 	}
 }
 
-// consumeFeedPage takes the entries that ledger.Ledger.SelectFeedMembers selects. It modifies page.
+// consumeFeedPage takes the entries that ledger.Ledger.SelectFeedMembers selects.
 func (s *Service) consumeFeedPage(page *query.FeedPage) {
-	var outcomes []feedOutcome
-	incoming := page.Entries[:0]
-	var reserved []query.Entry
-	for _, entry := range page.Entries {
+	outcomes := make([]feedOutcome, 0, len(page.Entries))
+	var endings []incomingEnding
+	reservedCount := 0
+	for index := range page.Entries {
+		entry := &page.Entries[index]
 		if payment.PeekIsReserved(entry.Result) {
-			reserved = append(reserved, entry)
-		} else if result, err := payment.DecodeResult(entry.Result); err == nil && protocol.MemberID(result.Decided.Payer) == s.config.Member {
-			outcomes = append(outcomes, newFeedOutcome(&entry, &result))
+			reservedCount++
+			continue
 		}
-		if len(entry.Instruction) > 0 {
-			api.ResolveDecision(&entry)
-			incoming = append(incoming, entry)
+		result, _ := payment.DecodeResult(entry.Result) // The ledger has selected the entry by its result.
+		payer := protocol.MemberID(result.Decided.Payer)
+		if payer == s.config.Member {
+			outcomes = append(outcomes, newFeedOutcome(entry, &result))
+		}
+		if result.CreditorMember == int(s.config.Member) {
+			endings = append(endings, incomingEnding{reservation: result.Decided.Reservation, payer: payer, decision: entry})
 		}
 	}
 	s.mutex.Lock()
@@ -155,7 +158,13 @@ func (s *Service) consumeFeedPage(page *query.FeedPage) {
 	if current != nil && len(outcomes) > 0 {
 		current.applyFeedOutcomes(outcomes)
 	}
-	s.cache.addPage(blockRange{page.First, page.Last + 1}, incoming, s.config.Member)
+	reserved := make([]query.Entry, 0, reservedCount)
+	for index := range page.Entries {
+		if payment.PeekIsReserved(page.Entries[index].Result) {
+			reserved = append(reserved, cloneEntry(&page.Entries[index]))
+		}
+	}
+	s.cache.addFeedPage(blockRange{page.First, page.Last + 1}, reserved, endings)
 	s.feed.addPage(&query.FeedPage{First: page.First, Last: page.Last, Entries: reserved})
 }
 

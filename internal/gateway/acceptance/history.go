@@ -34,7 +34,7 @@ func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decisio
 		decision := &decisions[index]
 		if final := s.cache.getFinal(decision.Reservation); final != nil {
 			decision.Transfer = final.Instruction
-		} else if entry, hasBlock := s.cache.getReserved(decision.Reservation); hasBlock {
+		} else if entry, isKnown := s.cache.getReserved(decision.Reservation); isKnown {
 			s.setTransfer(decision, entry)
 		} else if decision.Reservation.Sequence > 0 {
 			missing = append(missing, decision)
@@ -124,7 +124,7 @@ func (s *Service) FindReserved(ctx context.Context, reservation payment.Position
 // findReserved returns the entry that has reserved a payment of the member at position, whose block must exist, or nil.
 func (s *Service) findReserved(ctx context.Context, reader *statement.PaymentReader, position payment.Position) (*query.Entry, error) {
 	for {
-		if entry, hasBlock := s.cache.getReserved(position); hasBlock {
+		if entry, isKnown := s.cache.getReserved(position); isKnown {
 			return entry, nil
 		}
 		if err := s.loadPage(ctx, reader, protocol.Sequence(position.Sequence)); err != nil {

@@ -28,9 +28,9 @@ var errNoFeed = errors.New("this replica has no feed for the member")
 
 // FeedSelector is an optional interface of an application whose members follow query.KindFeed.
 type FeedSelector interface {
-	// SelectFeedMembers returns the member whose feed has instruction with its result, and another whose feed has only the
-	// result. Either is negative if there is none. They must depend on nothing but the arguments.
-	SelectFeedMembers(instruction, result []byte) (instructionMember, resultMember int)
+	// SelectFeedMembers returns the members whose feeds have result, and whether they also have instruction. A negative
+	// number is no member. The results must depend on nothing but the arguments.
+	SelectFeedMembers(instruction, result []byte) (members [2]int, includesInstruction bool)
 }
 
 type feedSubscription struct {
@@ -135,7 +135,7 @@ func (p *feedPublisher) enqueueBlock(block *protocol.ExecutedBlock) {
 	if err != nil {
 		return
 	}
-	p.selectEntries(block.Block, requests)
+	p.selectEntries(requests)
 	sequence := block.Block.Sequence
 	// No page may cover a block that the publisher has missed.
 	hasGap := sequence != p.lastSequence+1
@@ -150,6 +150,7 @@ func (p *feedPublisher) enqueueBlock(block *protocol.ExecutedBlock) {
 		}
 		if len(page.Entries) > 0 || sequence%query.FeedPageLength == 0 {
 			page.Last = sequence
+			page.Time = block.Block.Time
 			p.enqueuePage(feed)
 			clear(page.Entries)
 			*page = query.FeedPage{First: sequence + 1, Entries: page.Entries[:0]}
@@ -157,18 +158,22 @@ func (p *feedPublisher) enqueueBlock(block *protocol.ExecutedBlock) {
 	}
 }
 
-// selectEntries adds the instructions of requests, which the block of header has executed, to the next pages.
-func (p *feedPublisher) selectEntries(header *protocol.Block, requests []protocol.ExecutedRequest) {
+// selectEntries adds the instructions of requests to the next pages.
+func (p *feedPublisher) selectEntries(requests []protocol.ExecutedRequest) {
 	for index := range requests {
 		for executed := range requests[index].ListInstructions() {
-			instructionMember, resultMember := p.selector.SelectFeedMembers(executed.Data, executed.Result)
-			if instructionMember < 0 && resultMember < 0 {
+			members, includesInstruction := p.selector.SelectFeedMembers(executed.Data, executed.Result)
+			if max(members[0], members[1]) < 0 {
 				continue
 			}
-			entry := query.Entry{Sequence: header.Sequence, Index: executed.Index, Member: requests[index].Member, Result: executed.Result, Time: header.Time}
-			p.addEntry(resultMember, &entry)
-			entry.Instruction = executed.Data
-			p.addEntry(instructionMember, &entry)
+			entry := query.Entry{Index: executed.Index, Member: requests[index].Member, Result: executed.Result}
+			if includesInstruction {
+				entry.Instruction = executed.Data
+			}
+			p.addEntry(members[0], &entry)
+			if members[1] != members[0] {
+				p.addEntry(members[1], &entry)
+			}
 		}
 	}
 }

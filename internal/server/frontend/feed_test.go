@@ -12,11 +12,11 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// firstByteSelector gives each instruction to the member in its first byte, and its result to member 3.
+// firstByteSelector selects member 3 and the member in the first byte of an instruction. It omits one that has no other byte.
 type firstByteSelector struct{}
 
-func (firstByteSelector) SelectFeedMembers(instruction, _ []byte) (instructionMember, resultMember int) {
-	return int(instruction[0]), 3
+func (firstByteSelector) SelectFeedMembers(instruction, _ []byte) (members [2]int, includesInstruction bool) {
+	return [2]int{int(instruction[0]), 3}, len(instruction) > 1
 }
 
 // publishBlock makes f publish a block in which member 0 has executed instructions.
