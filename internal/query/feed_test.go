@@ -65,7 +65,7 @@ func TestPageSourcePassesReplicasThatWithholdAndReturnsToTheOwn(t *testing.T) {
 	for !runBlock(false) && sequence < 100 {
 		continue
 	}
-	require.Equal(t, sequence, 3*maxMissingFeedPages+1)
+	require.Equal(t, sequence, 3*maxMissingFeedPages+2*sourceGracePageCount+1)
 	require.Equal(t, tally.pageSource, 3)
 	for range ownRecoveryPageCount {
 		require.Equal(t, runBlock(true), true)

@@ -12,7 +12,9 @@ const (
 	// maxUnconfirmedFeedSize bounds the pages of one replica that wait for their confirmation.
 	maxUnconfirmedFeedSize = 8 * MaxFeedPageSize
 	// maxMissingFeedPages confirmed digests without a page make the reader ask another replica for pages.
-	maxMissingFeedPages = 6
+	maxMissingFeedPages = 3
+	// sourceGracePageCount digests do not count after that, because the subscription takes a round trip.
+	sourceGracePageCount = 12
 	// ownRecoveryPageCount pages that the member's own replica has sent in time, in a row, end that.
 	ownRecoveryPageCount = 64
 )
@@ -44,7 +46,7 @@ type feedTally struct {
 	own        protocol.MemberID
 	candidates map[protocol.Hash]*feedCandidate
 	senders    map[protocol.MemberID]*feedSender
-	// confirmationCount numbers the confirmed digests. deliveredNumber is the highest such number whose page has arrived.
+	// confirmationCount numbers the confirmed digests. deliveredNumber is the highest such number whose page has arrived or is excused.
 	confirmationCount, deliveredNumber int
 	// pageSource is own, or the replica that is asked for pages beside it.
 	pageSource   protocol.MemberID
@@ -133,7 +135,7 @@ func (t *feedTally) updatePageSource(confirmed *feedCandidate, lastVoter protoco
 	if confirmed.page != nil || t.confirmationCount-t.deliveredNumber < maxMissingFeedPages {
 		return
 	}
-	t.deliveredNumber = t.confirmationCount
+	t.deliveredNumber = t.confirmationCount + sourceGracePageCount
 	// The sources take turns by number, so faulty ones cannot keep the choice among themselves by their timing alone.
 	next := lastVoter
 	for _, sender := range confirmed.senders {
