@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"mirova.example/viewsync/internal/core/execution"
@@ -18,11 +19,23 @@ type LoadConfig struct {
 	// IsFirstStart saves the genesis state as a snapshot, so that checkpoints under load write only what differs
 	// from it. A replica that lost its data only hashes it, because the cluster is waiting.
 	IsFirstStart bool
-	// ShouldStopReplay reports whether a transfer is ready to replace the state.
-	ShouldStopReplay func() bool
+	// GetReplayAction is called before each span of the log. base is the snapshot that has been loaded.
+	GetReplayAction func(base *protocol.Manifest) ReplayAction
 	// OnLoaded receives the snapshot from which the log was replayed.
 	OnLoaded func(base *protocol.Manifest)
 }
+
+// ReplayAction says what to do about the log that follows the loaded state.
+type ReplayAction uint8
+
+// Replay actions.
+const (
+	ReplayContinue ReplayAction = iota
+	// ReplayWait asks again after the next event, because a transfer will probably replace the state.
+	ReplayWait
+	// ReplayStop ends the load, because a transfer is ready to replace the state.
+	ReplayStop
+)
 
 // loader restores the newest readable snapshot and replays the log after it.
 type loader struct {
@@ -42,20 +55,41 @@ type loader struct {
 // Load loads the state off the loop, then moves the tip of the chain to it and starts committing.
 func (p *Pipeline) Load(config LoadConfig) {
 	l := &loader{LoadConfig: config, notifyExecuted: p.config.OnExecuted}
+	if manifests := l.listSnapshots(); len(manifests) > 0 {
+		p.loadingSnapshot = manifests[0]
+	}
 	p.runLoadTask(l, l.loadSnapshot)
 }
 
+// GetLoadingSnapshot returns the snapshot that is being loaded unless it is damaged, until the replay begins or the load ends.
+// It may return nil.
+func (p *Pipeline) GetLoadingSnapshot() *protocol.Manifest { return p.loadingSnapshot }
+
 func (p *Pipeline) runLoadTask(l *loader, task func(*Machine) error) {
 	p.runLoaderTask(l, task, func(tip *protocol.Manifest, state State) {
-		if !l.isAtEnd && !l.ShouldStopReplay() {
-			p.runLoadTask(l, l.replaySpan)
-			return
-		}
-		p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
-		p.stored = state
-		p.resumeAt(tip, state)
-		l.OnLoaded(l.base)
+		p.advanceLoad = func() { p.startNextLoadTask(l, tip, state) }
+		p.advanceLoad()
 	})
+}
+
+// startNextLoadTask continues or ends the load, whose last task has reached tip and state.
+func (p *Pipeline) startNextLoadTask(l *loader, tip *protocol.Manifest, state State) {
+	action := ReplayStop
+	if !l.isAtEnd {
+		action = l.GetReplayAction(l.base)
+	}
+	if action == ReplayWait {
+		return
+	}
+	p.advanceLoad, p.loadingSnapshot = nil, nil
+	if action == ReplayContinue {
+		p.runLoadTask(l, l.replaySpan)
+		return
+	}
+	p.config.Runtime.Logger.Info("state loaded", "snapshot", l.base.Block.Sequence, "sequence", state.Sequence)
+	p.stored = state
+	p.resumeAt(tip, state)
+	l.OnLoaded(l.base)
 }
 
 // runLoaderTask runs task off the loop and handles its output. Unless it fails, done receives the state after it.
@@ -83,12 +117,15 @@ func (p *Pipeline) runLoaderTask(l *loader, task func(*Machine) error, done func
 	})
 }
 
+// listSnapshots returns the snapshots that may be loaded, newest first. No block of the log can confirm a genesis snapshot.
+func (l *loader) listSnapshots() []*protocol.Manifest {
+	snapshots := l.Store.Snapshots()
+	return slices.DeleteFunc(snapshots.ListManifests(), func(m *protocol.Manifest) bool { return m.Block.Sequence == 0 && !snapshots.IsConfirmed(m) })
+}
+
 func (l *loader) loadSnapshot(machine *Machine) (err error) {
 	snapshots := l.Store.Snapshots()
-	for _, l.base = range snapshots.ListManifests() {
-		if l.base.Block.Sequence == 0 && !snapshots.IsConfirmed(l.base) {
-			continue // No block of the log can confirm a genesis snapshot.
-		}
+	for _, l.base = range l.listSnapshots() {
 		if err = machine.Restore(l.base, storage.ChecksumReader{Snapshots: snapshots}); err == nil {
 			return nil
 		}

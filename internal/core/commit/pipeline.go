@@ -59,6 +59,10 @@ type Pipeline struct {
 	executingWeight   int
 	phase             phase
 	isHalted          atomic.Bool
+
+	loadingSnapshot *protocol.Manifest
+	// advanceLoad is set while the load waits between two tasks.
+	advanceLoad func()
 }
 
 // NewPipeline returns a pipeline without a state. Load must be called next.
@@ -89,6 +93,9 @@ func (p *Pipeline) Halt() { p.isHalted.Store(true) }
 
 // Advance commits every block that is ready, as far as the queues have room.
 func (p *Pipeline) Advance() {
+	if p.advanceLoad != nil {
+		p.advanceLoad()
+	}
 	p.config.Chain.SetBacklog(p.config.Chain.IsBehind() && p.HasBacklog())
 	for !p.IsPaused() && !p.IsFull() {
 		block, certificate := p.config.Chain.CommitNext()

@@ -80,7 +80,7 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	n.loadCommitCertificate(recovery.LastCommitted)
 	n.pipeline.Load(commit.LoadConfig{
 		Store: n.store, Epochs: epochs, IsFirstStart: recovery.Intact && recovery.LastCommitted == 0,
-		ShouldStopReplay: n.stateSync.IsWaitingForState, OnLoaded: n.stateSync.HandleLoaded,
+		GetReplayAction: n.stateSync.GetReplayAction, OnLoaded: n.stateSync.HandleLoaded,
 	})
 	return nil
 }

@@ -98,6 +98,6 @@ func (c *capturer) captureState(purpose capturePurpose, done func(*snapshot)) {
 // finishSaving is called once a capture for saving has been released.
 func (c *capturer) finishSaving() { c.isExclusive = false }
 
-func (c *capturer) releaseSnapshot(s *snapshot) {
-	c.Runtime.Submit(environment.QueueHash, s.capture.Release, func() {})
+func (c *capturer) releaseCapture(capture *execution.Capture) {
+	c.Runtime.Submit(environment.QueueHash, capture.Release, func() {})
 }

@@ -3,9 +3,12 @@ package statesync
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/execution"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage"
 )
 
 // chunkSource appends one verified chunk to buffer. It is safe for concurrent use.
@@ -33,6 +36,9 @@ type chunkVersion struct {
 type chunkSet struct {
 	// base is the replica's own state, or nil if the application could not capture it.
 	base *snapshot
+	// capture holds the chunks of base. While it is nil, they are read from the store.
+	capture         atomic.Pointer[execution.Capture]
+	isReplacingBase bool
 	// own holds the chunks of base, and added those that were fetched or read from the store.
 	own, added chunkSources
 	// versions holds the latest known version of each tracked chunk, by its rank among the tracked ones.
@@ -43,13 +49,19 @@ type chunkSet struct {
 	isReleased bool
 }
 
-func newChunkSet(base *snapshot) *chunkSet {
+func newChunkSet(store *storage.Snapshots, base *snapshot) *chunkSet {
 	s := &chunkSet{base: base, own: chunkSources{}, added: chunkSources{}, versions: map[int]chunkVersion{}}
 	if base == nil {
 		return s
 	}
+	s.capture.Store(base.capture)
 	for index, ref := range base.manifest.Chunks {
-		s.own[ref.Hash] = func(buffer []byte) ([]byte, error) { return base.capture.AppendChunk(buffer, index) }
+		s.own[ref.Hash] = func(buffer []byte) ([]byte, error) {
+			if capture := s.capture.Load(); capture != nil {
+				return capture.AppendChunk(buffer, index)
+			}
+			return storage.ChecksumReader{Snapshots: store}.AppendChunk(buffer, ref.Hash)
+		}
 		if ref.IsTracked {
 			s.versions[len(s.versions)] = chunkVersion{position: getPosition(base.checkpoint), source: s.own[ref.Hash], isOwn: true}
 		}
@@ -58,10 +70,13 @@ func newChunkSet(base *snapshot) *chunkSet {
 }
 
 func (s *chunkSet) release(capturer *capturer) {
-	if s.isReleased = true; s.base != nil {
-		capturer.releaseSnapshot(s.base)
+	s.isReleased = true
+	if capture := s.capture.Load(); capture != nil {
+		capturer.releaseCapture(capture)
 	}
 }
+
+func (s *chunkSet) isBaseStored() bool { return s.base != nil && s.capture.Load() == nil }
 
 func (s *chunkSet) hasChunk(hash protocol.Hash) bool {
 	return s.own[hash] != nil || s.added[hash] != nil

@@ -24,6 +24,8 @@ func (t *transfer) checkInvariants() error {
 		return fmt.Errorf("transfer has the manifest of sequence %d, expected that of target %d", t.manifest.Block.Sequence, t.target.Sequence)
 	case t.download != nil && t.download.missingCount < len(t.download.unrequested):
 		return fmt.Errorf("download lacks %d chunks, expected at least the %d unrequested ones", t.download.missingCount, len(t.download.unrequested))
+	case t.phase == phaseInstalling && t.chunks.isBaseStored():
+		return fmt.Errorf("transfer installs sequence %d on a base that is not in memory", t.target.Sequence)
 	case t.phase == phaseInstalling && !t.download.isComplete():
 		return fmt.Errorf("transfer installs sequence %d without %d of its chunks", t.target.Sequence, t.download.missingCount)
 	}

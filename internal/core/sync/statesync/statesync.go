@@ -85,9 +85,9 @@ func (s *StateSync) handleInstalled(manifest *protocol.Manifest) {
 	s.checkpoints.requestSave()
 }
 
-// IsWaitingForState reports whether a transfer will begin to fetch differences as soon as the state is loaded.
-func (s *StateSync) IsWaitingForState() bool {
-	return s.transfer.phase == phaseAwaitingBase && hasTrackedChunks(s.transfer.manifest)
+// GetReplayAction decides whether the start replays more of the log that follows the snapshot base.
+func (s *StateSync) GetReplayAction(base *protocol.Manifest) commit.ReplayAction {
+	return s.transfer.getReplayAction(base)
 }
 
 // Advance takes the steps that are due. It sets the chain's floor and returns its TotalBytes.

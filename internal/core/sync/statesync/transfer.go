@@ -17,7 +17,7 @@ const (
 	phaseIdle phase = iota
 	phaseAwaitingTarget
 	phaseFetchingManifest
-	// phaseAwaitingBase lasts until the replica's own state is loaded and may be captured.
+	// phaseAwaitingBase lasts until the replica's own state may be captured, or a stored snapshot stands for it.
 	phaseAwaitingBase
 	phasePlanning
 	phaseFetchingChunks
@@ -67,6 +67,9 @@ type transfer struct {
 	reachedHolderCount int
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
 	chosenAt, progressAt time.Duration
+	// replayDeadline is set once the replay of the log has waited for a target.
+	replayDeadline    time.Duration
+	hasUsedStoredBase bool
 }
 
 func newTransfer(config Config, capturer *capturer, lastStored protocol.Sequence, onInstalled func(*protocol.Manifest)) *transfer {
@@ -105,18 +108,31 @@ func (t *transfer) setTarget(next phase, target *protocol.Checkpoint, floor posi
 }
 
 func (t *transfer) finish() {
-	if t.setTarget(phaseIdle, nil, position{}); t.chunks != nil {
+	t.setTarget(phaseIdle, nil, position{})
+	t.discardChunks()
+	t.hasSkippedGap, t.reachedHolderCount = false, 0
+}
+
+// discardChunks returns a download to phaseAwaitingBase.
+func (t *transfer) discardChunks() {
+	if t.chunks != nil {
 		t.chunks.release(t.capturer)
 	}
-	t.chunks, t.hasSkippedGap, t.reachedHolderCount = nil, false, 0
+	if t.download != nil {
+		t.download.cancel()
+	}
+	t.phase, t.chunks, t.download, t.candidate = min(t.phase, phaseAwaitingBase), nil, nil, nil
 }
 
 func (t *transfer) advance() (floorBytes uint64) {
 	t.lag.updateHead(t.newest)
 	t.chooseTarget()
+	if t.chunks != nil && t.chunks.isBaseStored() && !t.chunks.isReplacingBase && !t.Pipeline.IsLoading() && !t.capturer.isExclusive {
+		t.replaceStoredBase()
+	}
 	switch {
-	case t.capturer.isExclusive && t.phase != phaseFetchingChunks || t.Pipeline.IsLoading():
-	case t.phase == phaseAwaitingBase:
+	case t.capturer.isExclusive && t.phase != phaseFetchingChunks:
+	case t.phase == phaseAwaitingBase && (!t.Pipeline.IsLoading() || t.selectStoredBase()):
 		t.planDownload()
 	case t.phase == phaseFetchingChunks:
 		t.advanceDownload()
@@ -160,6 +176,10 @@ func (t *transfer) chooseTarget() {
 	}
 	if t.newest.Sequence > tip.sequence {
 		if reason := t.getReasonForNewest(); reason != "" {
+			if t.isTargetOutdatedByLoad() {
+				// Differences from fetched chunks would keep a copy of the state in memory.
+				t.discardChunks()
+			}
 			t.hasSkippedGap = t.hasSkippedGap || reason == reasonOutdated && !t.isFresh(*t.target)
 			t.fetchManifest(reason)
 		}
@@ -196,11 +216,10 @@ func (t *transfer) isFresh(checkpoint protocol.Checkpoint) bool {
 	return checkpoint.Sequence >= t.lag.gapEnd
 }
 
-// isTargetOutdated reports whether a later checkpoint would spare this replica fetching blocks or, before it has
-// begun to fetch chunks, executing many.
+// isTargetOutdated reports whether a later checkpoint would spare this replica fetching blocks or, while its
+// state loads, executing many.
 func (t *transfer) isTargetOutdated() bool {
-	return !t.isFresh(*t.target) && !t.hasSkippedGap ||
-		t.phase == phaseAwaitingBase && t.Pipeline.IsLoading() && t.newest == t.newestTransient && t.floor.getDistance(t.lag.head) > maxReplaySize
+	return !t.isFresh(*t.target) && !t.hasSkippedGap || t.isTargetOutdatedByLoad()
 }
 
 // isTargetUnavailable reports whether only faulty peers may hold the target. They could
@@ -311,7 +330,7 @@ func (t *transfer) planDownload() {
 	target, manifest := t.target, t.manifest
 	if t.chunks == nil {
 		t.capturer.captureState(forTransfer, func(base *snapshot) {
-			if chunks := newChunkSet(base); t.target == target {
+			if chunks := newChunkSet(t.Store.Snapshots(), base); t.target == target {
 				t.phase, t.chunks = phaseAwaitingBase, chunks
 			} else {
 				chunks.release(t.capturer)
@@ -319,8 +338,9 @@ func (t *transfer) planDownload() {
 		})
 		return
 	}
-	t.chunks.selectManifest(t.Config, manifest, func() {
-		if t.target == target {
+	chunks := t.chunks
+	chunks.selectManifest(t.Config, manifest, func() {
+		if t.target == target && t.chunks == chunks {
 			t.phase, t.progressAt = phaseFetchingChunks, t.Runtime.Now()
 			t.download = newDownload(t.Config, *target, manifest, t.chunks, func() { t.handleChunks(target) })
 		}
@@ -339,7 +359,7 @@ func (t *transfer) advanceDownload() {
 	case t.download.isComplete() && t.targetEpoch != t.Peers.Committee().Epoch:
 		t.setTarget(phaseAwaitingTarget, nil, t.lag.head)
 	case t.download.isComplete():
-		if !t.capturer.isExclusive {
+		if !t.capturer.isExclusive && !t.chunks.isBaseStored() {
 			t.installSnapshot()
 		}
 	case size > t.lag.getReplaySize() && !t.lag.isReplayStalled:

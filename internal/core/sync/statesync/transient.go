@@ -92,7 +92,7 @@ func (t *transientCheckpoints) tick() {
 		if (isOffered || t.pins.isPinned(s)) && tip.TotalBytes-s.checkpoint.TotalBytes < maxPayloadAge {
 			return false
 		}
-		t.capturer.releaseSnapshot(s)
+		t.capturer.releaseCapture(s.capture)
 		return true
 	})
 }
