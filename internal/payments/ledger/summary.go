@@ -45,7 +45,6 @@ func (t *table) summarizeAccounts() *accountSummary {
 			for offset := range countPageAccounts(t.accountCount, recordsPerPage, page) {
 				part.addAccount(page*recordsPerPage+offset, (*record)(t.records[page][offset*recordSize:]))
 			}
-			runtime.Gosched()
 		}
 		parts[index] = part
 		return nil

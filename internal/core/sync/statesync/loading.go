@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/commit"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -10,18 +11,34 @@ import (
 const (
 	// The replay waits for a target only if the missing blocks are minGapFactor times the log that it would replay, so that
 	// the differences grow little without it.
-	minGapFactor = 4
+	minGapFactor = 3
 	// maxBacklogWhileLoading is the size of the blocks after the target from which a new download is quicker than executing them.
 	maxBacklogWhileLoading = 4 * maxReplaySize
+	// minClaimedGap is the number of missing blocks from which one peer's claim makes a starting replica ask for a checkpoint.
+	minClaimedGap = 4 * chain.Window
 )
 
+// handleClaim asks for a checkpoint some round trips before a certificate shows the need. The claim is unverified, but a
+// faulty peer gains only what it can ask for itself, and only once. It reports whether the demand has changed.
+func (t *transfer) handleClaim(lastCommitted protocol.Sequence) bool {
+	if t.claimDeadline > 0 || t.phase != phaseIdle || !t.Pipeline.IsLoading() || lastCommitted <= t.lag.stored.sequence+minClaimedGap {
+		return false
+	}
+	t.Runtime.Mark("checkpoint_demanded_on_claim")
+	t.claimDeadline = t.Runtime.Now()+t.Peers.Timing().NetworkTimeout()
+	return true
+}
+
+// isTransferExpected holds from a claim until a transfer begins, the tip passes the log or one timeout has passed.
+func (t *transfer) isTransferExpected() bool {
+	return t.phase == phaseIdle && t.startedCount == 0 && t.Runtime.Now() < t.claimDeadline && t.lag.getTip().sequence <= t.lag.stored.sequence
+}
+
 func (t *transfer) getReplayAction(base *protocol.Manifest) commit.ReplayAction {
-	logSize := position{base.Block.Sequence, base.Block.TotalBytes}.getDistance(t.lag.stored)
 	switch {
 	case t.chunks != nil || t.phase == phaseAwaitingBase && hasTrackedChunks(t.manifest):
 		return commit.ReplayStop
-	case t.phase != phaseAwaitingTarget && t.phase != phaseFetchingManifest || !hasTrackedChunks(base) ||
-		logSize == 0 || logSize*minGapFactor > t.lag.getReplaySize():
+	case !hasTrackedChunks(base) || !t.isLogSuperfluous(position{base.Block.Sequence, base.Block.TotalBytes}):
 		return commit.ReplayContinue
 	case t.replayDeadline == 0:
 		t.replayDeadline = t.Runtime.Now() + t.getTargetTimeout()
@@ -30,6 +47,27 @@ func (t *transfer) getReplayAction(base *protocol.Manifest) commit.ReplayAction 
 		return commit.ReplayWait
 	}
 	return commit.ReplayContinue
+}
+
+// isLogSuperfluous reports whether a transfer is about to replace the log after base, and that log is short beside the missing blocks.
+func (t *transfer) isLogSuperfluous(base position) bool {
+	stored := t.lag.stored
+	switch {
+	case stored.sequence <= base.sequence:
+		return false
+	case t.isTransferExpected():
+		return t.countClaimsAbove(stored.sequence+max(minClaimedGap, minGapFactor*(stored.sequence-base.sequence))) > t.Peers.Committee().MaxFaulty()
+	}
+	return (t.phase == phaseAwaitingTarget || t.phase == phaseFetchingManifest) && minGapFactor*base.getDistance(stored) <= t.lag.getReplaySize()
+}
+
+func (t *transfer) countClaimsAbove(sequence protocol.Sequence) (count int) {
+	for _, voter := range t.Peers.Committee().ListVoters() {
+		if status := t.Peers.GetPeer(voter).Status; status != nil && status.LastCommitted > sequence {
+			count++
+		}
+	}
+	return count
 }
 
 // selectStoredBase makes the snapshot that is being loaded the base of the first download, and reports whether there is a base.

@@ -121,6 +121,9 @@ func (s *StateSync) HandleStatus(from protocol.MemberID, status *protocol.Status
 		s.pins.setPin(from, status.Demand.Target)
 	}
 	s.transients.sendVote(from)
+	if s.transfer.handleClaim(status.LastCommitted) {
+		s.config.OnDemand()
+	}
 }
 
 // HandleVote counts a vote of the current epoch.

@@ -70,6 +70,8 @@ type transfer struct {
 	// replayDeadline is set once the replay of the log has waited for a target.
 	replayDeadline    time.Duration
 	hasUsedStoredBase bool
+	// claimDeadline is when the first claim far above the log stops counting.
+	claimDeadline time.Duration
 }
 
 func newTransfer(config Config, capturer *capturer, lastStored protocol.Sequence, onInstalled func(*protocol.Manifest)) *transfer {
@@ -247,7 +249,7 @@ func (t *transfer) isTargetUnavailable() bool {
 
 func (t *transfer) getDemand() protocol.TransferDemand {
 	if t.target == nil {
-		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget}
+		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget || t.isTransferExpected()}
 	}
 	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable() || t.needsMoreHolders()}
 }

@@ -71,7 +71,11 @@ func (t *transientCheckpoints) isDemanded() bool {
 }
 
 func (t *transientCheckpoints) handleCommit(block *protocol.Block) {
-	if t.committedAt = t.Runtime.Now(); block.Sequence%t.stride == 0 && t.isDemanded() {
+	stride := t.stride
+	if len(t.snapshots) == 0 {
+		stride = max(stride/2, 1) // A rejoiner waits for the first checkpoint.
+	}
+	if t.committedAt = t.Runtime.Now(); block.Sequence%stride == 0 && t.isDemanded() {
 		t.takeCheckpoint()
 	}
 }
