@@ -107,6 +107,30 @@ func (page *balancePage) loadChunk(chunk []byte) {
 	}
 }
 
+// listDifferences returns the offsets of the balances that differ in chunk, which has balanceCount balances.
+func (page *balancePage) listDifferences(chunk []byte) (offsets []uint16) {
+	for first := 0; first < page.balanceCount; first += balancesPerLine {
+		line := &page.lines[first/balancesPerLine]
+		var differences uint8
+		for index := range min(balancesPerLine, page.balanceCount-first) {
+			// A branch for each balance would be unpredictable.
+			differences |= uint8(1-countIfZero(uint64(decodeBalance(line.balances[:], index)^decodeBalance(chunk, first+index)))) << index
+		}
+		for ; differences != 0; differences &= differences - 1 {
+			offsets = append(offsets, uint16(first+bits.TrailingZeros8(differences)))
+		}
+	}
+	return offsets
+}
+
+// writeBalances copies the balances at offsets from chunk, and ends their generation.
+func (page *balancePage) writeBalances(chunk []byte, offsets []uint16, sequence uint64) {
+	for _, offset := range offsets {
+		page.addBalance(offset, decodeBalance(chunk, int(offset))-page.getBalance(offset), sequence)
+	}
+	page.history.remainingCount = 0
+}
+
 // copyBalances fills output with the balances from offset on, in the layout of a chunk.
 func (page *balancePage) copyBalances(output []byte, offset int) {
 	const lineSize = len(balanceLine{}.balances)

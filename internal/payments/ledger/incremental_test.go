@@ -82,3 +82,29 @@ func TestIndexOfSeveralPartitionsFindsEveryAccount(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreReusesBalancePagesAndKeepsOpenSnapshots(t *testing.T) {
+	const accountCount = 2*balancesPerPage + 100
+	stale, current := newExecutorLedger(accountCount), newExecutorLedger(accountCount)
+	require.NoError(t, stale.LoadGenesis())
+	require.NoError(t, current.LoadGenesis())
+	for _, l := range []*loadedLedger{stale, current} {
+		l.moveBalances(5*paymentsPerBlock, true)
+	}
+	current.moveBalances(100_000, false)
+	current.openAccounts(3)
+	before, open, pages := peekChunks(stale.ledger), stale.ledger.newSnapshot(), stale.ledger.table.balances
+
+	require.NoError(t, stale.ledger.Restore(peekChunks(current.ledger)))
+	require.Equal(t, slices.EqualFunc(peekChunks(stale.ledger), peekChunks(current.ledger), bytes.Equal), true)
+	restored := stale.ledger.table.balances
+	require.Equal(t, [...]bool{restored[0] == pages[0], restored[1] == pages[1], restored[2] == pages[2]}, [...]bool{true, true, false})
+	for index, expected := range before {
+		require.Equal(t, bytes.Equal(open.AppendChunk(nil, index), expected), true)
+	}
+
+	installedSequence := current.ledger.table.sequence
+	stale.ledger.table.sequence = installedSequence + 1
+	stale.ledger.table.addBalance(7, 1)
+	require.Equal(t, slices.Equal(stale.ledger.newSnapshot().ListChangedWords(getBalanceChunkIndex(0), installedSequence), []uint32{7}), true)
+}

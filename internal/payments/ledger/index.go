@@ -25,7 +25,7 @@ type index struct {
 // newIndex returns an empty index.
 func newIndex(seed maphash.Seed) index {
 	x := index{seed: seed}
-	_ = x.build(nil, 0) // Only a duplicate ID fails.
+	_ = x.build(nil, 0, nil) // Only a duplicate ID fails.
 	return x
 }
 
@@ -61,10 +61,10 @@ func (x *index) findCandidate(hash uint64, slot int) (account, candidateSlot int
 }
 
 // extend indexes the records up to accountCount, and rebuilds the index if that
-// would fill more than three quarters of it. It fails on a duplicate ID.
-func (x *index) extend(records recordPages, accountCount int) error {
+// would fill more than three quarters of it. It fails on a duplicate ID. scratch is that of build.
+func (x *index) extend(records recordPages, accountCount int, scratch []insertion) error {
 	if !x.hasRoom(accountCount) {
-		return x.build(records, accountCount)
+		return x.build(records, accountCount, scratch)
 	}
 	return x.appendAccounts(records, accountCount)
 }

@@ -16,11 +16,15 @@ type insertion = uint64
 func getInsertionSlot(i insertion) int { return int(i >> 32) }
 
 // build replaces the index with one that accountCount records half fill. It sorts them by partition first, so
-// that one core fills each partition without a cache miss or an atomic operation per account.
-func (x *index) build(records recordPages, accountCount int) error {
+// that one core fills each partition without a cache miss or an atomic operation per account. It overwrites scratch if
+// that has accountCount elements.
+func (x *index) build(records recordPages, accountCount int, scratch []insertion) error {
+	if len(scratch) < accountCount {
+		scratch = memory.AllocateTable[insertion](accountCount)
+	}
 	slotCount := max(minSlotCount, 2*accountCount)
 	x.slots, x.accountMask, x.accountCount = memory.AllocateTable[uint32](slotCount), 1<<bits.Len(uint(slotCount))-1, accountCount
-	insertions := slices.Collect(slices.Chunk(memory.AllocateTable[insertion](accountCount), recordsPerPage))
+	insertions := slices.Collect(slices.Chunk(scratch[:accountCount], recordsPerPage))
 	partitionCount := countPages(len(x.slots), slotsPerPartition)
 	offsets := make([][]uint16, len(insertions))
 	_ = runTasks(len(insertions), func(page int) error {

@@ -31,7 +31,7 @@ func (t *table) startGrowth() {
 	records, accountCount := slices.Clone(t.records), t.accountCount
 	t.growth = growth
 	go func() {
-		_ = growth.index.build(records, accountCount) // The current index has shown that the IDs are distinct.
+		_ = growth.index.build(records, accountCount, nil) // The current index has shown that the IDs are distinct.
 		close(growth.built)
 	}()
 }

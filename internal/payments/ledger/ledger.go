@@ -42,7 +42,9 @@ type Ledger struct {
 
 	// mutex lets snapshots and ListAccounts read balances during execution.
 	mutex sync.RWMutex
-	table table
+	// restoreMutex is held while the balances are partly those of a snapshot. It is locked before mutex.
+	restoreMutex sync.Mutex
+	table        table
 	// state is nil in protocol version 1.
 	state *state
 	// openingStatuses holds the statuses of a genesis file until BeginEpoch creates state.
@@ -144,6 +146,7 @@ func (ledger *Ledger) readBalance(member int, l *lookup) payment.Result {
 // any time, and a slow consumer does not delay execution.
 func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 	return func(yield func(payment.Account) bool) {
+		ledger.restoreMutex.Lock()
 		ledger.mutex.Lock()
 		view := ledger.newSnapshot()
 		getOwner, statuses := ledger.getOwnerFunc(), ledger.openingStatuses.clone()
@@ -153,6 +156,7 @@ func (ledger *Ledger) ListAccounts() iter.Seq[payment.Account] {
 			reservedAmounts = maps.Clone(ledger.state.reservations.accountAmounts)
 		}
 		ledger.mutex.Unlock()
+		ledger.restoreMutex.Unlock()
 		defer view.Release()
 
 		var balances []byte

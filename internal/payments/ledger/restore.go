@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"mirova.example/viewsync/application"
 	"mirova.example/viewsync/internal/support/memory"
@@ -18,42 +19,25 @@ var errTotalOverflow = errors.New("the sum of all balances exceeds 9223372036854
 // chunkBuffers is a pool of *[]byte.
 var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// Restore implements application.Application. It reads only the pages that differ
-// from memory, and keeps the index if source only adds accounts.
+// Restore implements application.Application. It reads only the pages that differ from memory, and keeps the index if source
+// only adds accounts. It touches as little new memory as it can, which on a virtual machine takes most of the time of a start.
 func (ledger *Ledger) Restore(source application.Source) error {
 	accountCount, openedCounts, err := readHeader(source, ledger.config.MemberCount)
 	if err != nil {
 		return fmt.Errorf("ledger header: %w", err)
 	}
-	restored := allocateTable(accountCount, len(ledger.table.records))
-	totals := make([]byte, len(restored.balances)*balanceSize)
-	err = runTasks(len(restored.balances), func(page int) error {
-		total, err := ledger.restorePages(&restored, source, page, len(openedCounts))
-		encodeBalance(totals, page, total)
-		return err
-	})
-	if err == nil {
-		_, err = sumBalances(totals)
-	}
-	if err != nil {
-		return fmt.Errorf("ledger: %w", err)
-	}
-
-	restored.index = ledger.table.index
-	restored.keyIndexer = ledger.table.keyIndexer
-	if !hasRecordPrefix(restored.records, ledger.table.records) {
-		restored.index = newIndex(restored.index.seed)
-		restored.keyIndexer = keyIndexer{}
-	}
+	ledger.restoreMutex.Lock()
+	defer ledger.restoreMutex.Unlock()
+	restored, err := ledger.restoreTable(source, accountCount, len(openedCounts))
 	var restoredState *state
-	if err = restored.index.extend(restored.records, accountCount); err == nil && source.ChunkCount() > countChunks(accountCount) {
+	if err == nil && source.ChunkCount() > countChunks(accountCount) {
 		restoredState, err = readState(source, &restored, len(openedCounts))
 	}
 	// Locking earlier would deadlock with a source that reads from a snapshot.
 	ledger.mutex.Lock()
 	defer ledger.mutex.Unlock()
 	if err != nil {
-		ledger.table = newTable() // The old index may hold accounts of the failed snapshot.
+		ledger.table = newTable() // The old index and balances may hold parts of the failed snapshot.
 		return fmt.Errorf("ledger: %w", err)
 	}
 	ledger.table, ledger.openedCounts, ledger.state = restored, openedCounts, restoredState
@@ -101,32 +85,60 @@ func readHeader(source application.Source, memberCount int) (accountCount int, o
 	return accountCount, openedCounts, nil
 }
 
-// allocateTable returns a table without an index, whose pages are uninitialized and contiguous, which huge
-// pages require. The first sharedPageCount record pages are nil, since they are usually in memory already.
-func allocateTable(accountCount, sharedPageCount int) table {
-	allocated := table{accountCount: accountCount, records: make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage)))}
-	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
-	allocated.records = slices.AppendSeq(allocated.records, slices.Chunk(records, recordsPerPage*recordSize))
-	lineCount := accountCount/balancesPerPage*linesPerPage + countPages(accountCount%balancesPerPage, balancesPerLine)
-	for lines := range slices.Chunk(memory.AllocateTable[balanceLine](lineCount), linesPerPage) {
-		balanceCount := countPageAccounts(accountCount, balancesPerPage, len(allocated.balances))
-		allocated.balances = append(allocated.balances, &balancePage{lines: lines, balanceCount: balanceCount})
+func (ledger *Ledger) restoreTable(source application.Source, accountCount, memberCount int) (restored table, err error) {
+	restored = table{accountCount: accountCount, records: allocateRecords(accountCount, len(ledger.table.records))}
+	err = runTasks(len(restored.records), func(page int) error {
+		if err := ledger.restoreRecordPage(&restored, source, page, memberCount); err != nil {
+			return fmt.Errorf("record page %d: %w", page, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return restored, err
 	}
-	return allocated
+	restored.index, restored.keyIndexer = ledger.table.index, ledger.table.keyIndexer
+	if !hasRecordPrefix(restored.records, ledger.table.records) {
+		restored.index, restored.keyIndexer = newIndex(restored.index.seed), keyIndexer{}
+	}
+	keptCount := 0
+	for keptCount < len(ledger.table.balances) && ledger.table.balances[keptCount].balanceCount == countPageAccounts(accountCount, balancesPerPage, keptCount) {
+		keptCount++
+	}
+	addedPages, lines := allocateBalances(max(accountCount-keptCount*balancesPerPage, 0))
+	// The lines are not in use yet.
+	scratch := unsafe.Slice((*insertion)(unsafe.Pointer(unsafe.SliceData(lines))), len(lines)*int(unsafe.Sizeof(balanceLine{})/unsafe.Sizeof(insertion(0))))
+	if err := restored.index.extend(restored.records, accountCount, scratch); err != nil {
+		return restored, err
+	}
+	restored.balances = slices.Concat(ledger.table.balances[:keptCount], addedPages)
+	totals := make([]byte, len(restored.balances)*balanceSize)
+	err = runTasks(len(restored.balances), func(page int) error {
+		total, err := ledger.restoreBalancePage(restored.balances[page], source, page, page < keptCount)
+		if encodeBalance(totals, page, total); err != nil {
+			return fmt.Errorf("balance page %d: %w", page, err)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = sumBalances(totals)
+	}
+	return restored, err
 }
 
-// restorePages fills in one balance page of restored and its record pages, and returns the sum of those balances.
-func (ledger *Ledger) restorePages(restored *table, source application.Source, balancePageIndex, memberCount int) (total int64, err error) {
-	first := balancePageIndex * recordPagesPerBalance
-	for page := first; page < min(first+recordPagesPerBalance, len(restored.records)); page++ {
-		if err := ledger.restoreRecordPage(restored, source, page, memberCount); err != nil {
-			return 0, fmt.Errorf("record page %d: %w", page, err)
-		}
+// allocateRecords returns pages that are uninitialized and contiguous, which huge pages require. The first
+// sharedPageCount are nil, since they are usually in memory already.
+func allocateRecords(accountCount, sharedPageCount int) recordPages {
+	records := memory.AllocateTable[byte](max(0, accountCount-sharedPageCount*recordsPerPage) * recordSize)
+	return slices.AppendSeq(make(recordPages, min(sharedPageCount, countPages(accountCount, recordsPerPage))), slices.Chunk(records, recordsPerPage*recordSize))
+}
+
+// allocateBalances returns uninitialized pages, and all of their lines.
+func allocateBalances(accountCount int) (pages []*balancePage, lines []balanceLine) {
+	lines = memory.AllocateTable[balanceLine](accountCount/balancesPerPage*linesPerPage + countPages(accountCount%balancesPerPage, balancesPerLine))
+	for pageLines := range slices.Chunk(lines, linesPerPage) {
+		pages = append(pages, &balancePage{lines: pageLines, balanceCount: countPageAccounts(accountCount, balancesPerPage, len(pages))})
 	}
-	if total, err = ledger.restoreBalancePage(restored.balances[balancePageIndex], source, balancePageIndex); err != nil {
-		return 0, fmt.Errorf("balance page %d: %w", balancePageIndex, err)
-	}
-	return total, nil
+	return pages, lines
 }
 
 func (ledger *Ledger) restoreRecordPage(restored *table, source application.Source, page, memberCount int) error {
@@ -153,19 +165,27 @@ func (ledger *Ledger) restoreRecordPage(restored *table, source application.Sour
 	return nil
 }
 
-// restoreBalancePage copies even an unchanged page. Sharing it would keep all old pages in memory.
-func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int) (total int64, err error) {
+// restoreBalancePage returns the sum of the balances. If isInUse, restored is a page of ledger.table, and it writes only the
+// balances that differ, as execution does, so that open snapshots stay as they are.
+func (ledger *Ledger) restoreBalancePage(restored *balancePage, source application.Source, page int, isInUse bool) (total int64, err error) {
 	buffer := chunkBuffers.Get().(*[]byte)
 	defer chunkBuffers.Put(buffer)
-	chunkIndex, current, size := getBalanceChunkIndex(page), ledger.table.balances, restored.balanceCount*balanceSize
+	chunkIndex, size := getBalanceChunkIndex(page), restored.balanceCount*balanceSize
 	*buffer = slices.Grow((*buffer)[:0], size)[:size]
-	isCurrent := page < len(current) && current[page].modified.isEmpty() && current[page].balanceCount == restored.balanceCount
-	if isCurrent && source.IsChunkUnchanged(chunkIndex) {
-		current[page].copyBalances(*buffer, 0)
-	} else if *buffer, err = readSizedChunk(*buffer, source, chunkIndex, size); err != nil {
+	if isInUse && restored.modified.isEmpty() && source.IsChunkUnchanged(chunkIndex) {
+		restored.copyBalances(*buffer, 0)
+		return sumBalances(*buffer)
+	}
+	if *buffer, err = readSizedChunk(*buffer, source, chunkIndex, size); err != nil {
 		return 0, err
 	}
-	restored.loadChunk(*buffer)
+	if !isInUse {
+		restored.loadChunk(*buffer)
+	} else if offsets := restored.listDifferences(*buffer); len(offsets) > 0 {
+		ledger.mutex.Lock()
+		restored.writeBalances(*buffer, offsets, ledger.table.sequence)
+		ledger.mutex.Unlock()
+	}
 	return sumBalances(*buffer)
 }
 

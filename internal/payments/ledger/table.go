@@ -161,8 +161,12 @@ func runTasks(taskCount int, run func(task int) error) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for task := range taskCount {
-		group.Go(func() error { return run(task) })
+	// Tasks that run at once are far apart. Threads that touch one huge page together each make the kernel clear one.
+	stride := countPages(taskCount, runtime.GOMAXPROCS(0))
+	for first := range stride {
+		for task := first; task < taskCount; task += stride {
+			group.Go(func() error { return run(task) })
+		}
 	}
 	return group.Wait()
 }
