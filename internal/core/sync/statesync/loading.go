@@ -25,7 +25,7 @@ func (t *transfer) handleClaim(lastCommitted protocol.Sequence) bool {
 		return false
 	}
 	t.Runtime.Mark("checkpoint_demanded_on_claim")
-	t.claimDeadline = t.Runtime.Now()+t.Peers.Timing().NetworkTimeout()
+	t.claimDeadline = t.Runtime.Now() + t.Peers.Timing().NetworkTimeout()
 	return true
 }
 
