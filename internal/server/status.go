@@ -97,8 +97,11 @@ func applyVersionLimit(software *handshake.Software, announced protocol.Version)
 }
 
 func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool) {
-	status := s.getNodeStatus()
-	return protocol.Sequence(status.LastExecuted), status.State != node.StateStarting && status.State != node.StateSyncing && status.State != node.StateDiverged
+	n, state := s.node.Load(), node.StateStarting
+	if n == nil || !s.loop.runEvent(func() { sequence, state = n.GetLastExecuted(), n.GetState() }) {
+		return protocol.Sequence(s.getNodeStatus().LastExecuted), false
+	}
+	return sequence, state != node.StateStarting && state != node.StateSyncing && state != node.StateDiverged
 }
 
 func (s *server) getEvidence() (evidence admin.Evidence, isAvailable bool) {

@@ -124,6 +124,12 @@ func (n *Node) CanCompleteQuorum() bool {
 // GetEvidence returns the proofs of equivocation that this replica holds.
 func (n *Node) GetEvidence() []protocol.Equivocation { return n.evidence.ListProofs() }
 
+// GetState returns Status.State.
+func (n *Node) GetState() State {
+	state, _ := n.getState()
+	return state
+}
+
 func (n *Node) getState() (State, string) {
 	switch {
 	case n.divergence != nil:
