@@ -138,8 +138,10 @@ func TestMeterCountsAnEventAndEveryCheckThatFollows(t *testing.T) {
 	})
 	group.Wait()
 	l.stop()
-	if work := meter.takeWork(); work.SerialTime < (1+checkCount)*stepTime || work.TotalTime-work.SerialTime < checkCount*stepTime {
-		t.Errorf("work is %+v, expected %d steps of %v on the loop and %d off it", work, 1+checkCount, stepTime, checkCount)
+	work := meter.takeWork()
+	loopTime, concurrentTime := work.SerialTime+meter.loopSteps.deferredCharge, work.TotalTime-work.SerialTime+meter.concurrentSteps.deferredCharge
+	if loopTime < (1+checkCount)*stepTime || concurrentTime < checkCount*stepTime {
+		t.Errorf("work is %v on the loop and %v off it, expected %d and %d steps of %v", loopTime, concurrentTime, 1+checkCount, checkCount, stepTime)
 	}
 	if work := meter.takeWork(); work != (transport.Work{}) {
 		t.Errorf("work is %+v at the second call, expected none", work)

@@ -1,21 +1,52 @@
 package server
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"mirova.example/viewsync/internal/network/transport"
 )
 
+// A step that takes longer than maxImmediateCharge has probably waited for a core. Its excess is added to the same peer's
+// later steps, at most deferredChargeFactor times their own time to each. What exceeds maxDeferredCharge is charged at once.
+// See journal/bugs/r1304-saturated-cores.md.
+const (
+	maxImmediateCharge   = 4 * time.Millisecond
+	deferredChargeFactor = 7
+	maxDeferredCharge    = 200 * time.Millisecond
+)
+
+// stepMeter sums elapsed times, and spreads long ones over the later steps. One stall of the process would otherwise
+// exceed the burst of the share of whichever peer it hits.
+type stepMeter struct {
+	mutex                     sync.Mutex
+	dueCharge, deferredCharge time.Duration
+}
+
+func (m *stepMeter) addStep(elapsed time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	total := m.deferredCharge + elapsed
+	charge := max(min(total, (1+deferredChargeFactor)*elapsed, maxImmediateCharge), total-maxDeferredCharge)
+	m.dueCharge, m.deferredCharge = m.dueCharge+charge, total-charge
+}
+
+func (m *stepMeter) takeCharge() (charge time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	charge, m.dueCharge = m.dueCharge, 0
+	return charge
+}
+
 // workMeter sums the time of one peer's events, of their effects, and of the signature checks that follow from them.
 // A nil workMeter measures nothing.
 type workMeter struct {
-	loopTime, concurrentTime atomic.Int64
+	loopSteps, concurrentSteps stepMeter
 }
 
 func (m *workMeter) addLoopTime(duration time.Duration) {
 	if m != nil {
-		m.loopTime.Add(int64(duration))
+		m.loopSteps.addStep(duration)
 	}
 }
 
@@ -25,13 +56,13 @@ func (m *workMeter) runWork(work func()) {
 		work()
 		return
 	}
-	start := time.Now()
+	start := time.Since(processStartTime)
 	work()
-	m.concurrentTime.Add(int64(time.Since(start)))
+	m.concurrentSteps.addStep(time.Since(processStartTime) - start)
 }
 
-// takeWork returns what was measured since the last call.
+// takeWork returns what has become due since the last call.
 func (m *workMeter) takeWork() transport.Work {
-	loopTime := time.Duration(m.loopTime.Swap(0))
-	return transport.Work{SerialTime: loopTime, TotalTime: loopTime + time.Duration(m.concurrentTime.Swap(0))}
+	loopTime := m.loopSteps.takeCharge()
+	return transport.Work{SerialTime: loopTime, TotalTime: loopTime + m.concurrentSteps.takeCharge()}
 }

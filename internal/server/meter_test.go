@@ -4,17 +4,40 @@ import (
 	"testing"
 	"time"
 
-	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/testing/require"
 )
 
-// The sleep stands for a thread that waits for a core. The charge keeps the peer's next batches unread.
+// The sleep stands for a thread that waits for a core. A charge for it would keep the peer's next batches unread.
 func TestPeerIsNotChargedForTimeWithoutACore(t *testing.T) {
 	const pause = 30 * time.Millisecond
 	var meter workMeter
 	newTestLoop(t, nil).runPeerEvent(&meter, func() { time.Sleep(pause) })
-	knownbug.ExpectFailure(t, "R1304", func(t testing.TB) {
-		if work := meter.takeWork(); work.TotalTime > pause/2 {
-			t.Errorf("the peer is charged %+v for a pause of %v, expected at most half", work, pause)
+	if work := meter.takeWork(); work.TotalTime > pause/2 {
+		t.Errorf("the peer is charged %+v for a pause of %v, expected at most half", work, pause)
+	}
+}
+
+func TestStallIsSpreadOverThePeersLaterSteps(t *testing.T) {
+	const stall, stepTime, stepCount = 70 * time.Millisecond, 100 * time.Microsecond, 200
+	var meter stepMeter
+	meter.addStep(stall)
+	total := meter.takeCharge()
+	require.Equal(t, total, maxImmediateCharge)
+	for range stepCount {
+		meter.addStep(stepTime)
+		charge := meter.takeCharge()
+		if total += charge; charge > (1+deferredChargeFactor)*stepTime {
+			t.Fatalf("a step of %v is charged %v, expected at most %d times as much", stepTime, charge, 1+deferredChargeFactor)
 		}
-	})
+	}
+	require.Equal(t, total, stall+stepCount*stepTime)
+}
+
+func TestFloodOfExpensiveFramesDefersItsChargeOnlyOnce(t *testing.T) {
+	const stepTime, stepCount = 30 * time.Millisecond, 100
+	var meter stepMeter
+	for range stepCount {
+		meter.addStep(stepTime)
+	}
+	require.Equal(t, meter.takeCharge(), stepCount*stepTime-maxDeferredCharge)
 }
