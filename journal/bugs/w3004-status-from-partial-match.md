@@ -42,8 +42,12 @@ The ledger stores no `MsgId`, so a request that differed only by `OrgnlMsgId` st
 
 **It has reached one, and the response was lost.** That is fixed. A transaction that gets `duplicate_id` now also orders a refusal record whose subject is a digest of its `MsgId` and of the holder's instruction.
 A pacs.028 probes that subject, and answers `PDNG` with `mismatch`. The record lasts as long as the holder, and survives a takeover and a lost disk. Only a refused transaction pays for it, with one more commit.
-The existing record of the refusal was not enough: it does not name the message, so the first message's request would have lost its answer too. A different transaction under the first `MsgId` does have that effect, until the request states `ClrSysRef`.
+The existing record of the refusal was not enough: it does not name the message, so the first message's request would have lost its answer too. A different transaction under the first `MsgId` does have that effect, until the request states `ClrSysRef`, or a UETR that only the saved payment has.
 Test: `TestStatusRequestAboutARefusedMessageDoesNotGetTheOutcomeOfAnother`.
+
+An independent check of that fix found two faults on real processes, because the record covered only the ID. After a bank had reused a `MsgId` and a `TxId`, a request with the settled payment's own UETR got `PDNG` for ever.
+And a request that named a refused message by a reused UETR alone still got `ACSC`. The ID and the UETR now have a record each, and a request gets `PDNG` if each identifier that it states has one.
+Test: `TestStatusRequestTellsARefusedTransactionFromTheSavedOneByEachIdentifier`. A conflict with the payment of a former owner of the accounts is not recorded, so a request with that UETR still gets that payment's outcome.
 
 **It has reached none.** That stays open. The request then has the same bytes, and the cluster the same state, as if the saved payment had come in the named message, unless that payment stored its `MsgId`. These places were examined.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -77,15 +78,12 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 	return status, err
 }
 
-// recordMessageConflicts lets a later pacs.028 tell each transaction that has got duplicate_id from the payment that holds its ID.
+// recordMessageConflicts lets a later pacs.028 tell each transaction that has got duplicate_id from the payment that holds its ID or UETR.
 func (s *Server) recordMessageConflicts(ctx context.Context, x *exchange, statuses []transactionStatus, outcomes []api.Outcome) error {
 	var conflicts []dispatch.MessageConflict
-	getConflict := func(index int) dispatch.MessageConflict {
-		return dispatch.MessageConflict{MessageID: statuses[index].reported.Original.MessageID, PaymentID: outcomes[index].ID}
-	}
 	for index := range outcomes {
-		if outcomes[index].Reason == payment.ReasonDuplicateID.String() && getConflict(index).MessageID != "" {
-			conflicts = append(conflicts, getConflict(index))
+		if outcomes[index].Reason == payment.ReasonDuplicateID.String() && statuses[index].reported.Original.MessageID != "" {
+			conflicts = append(conflicts, statuses[index].listConflicts(outcomes[index].ID)...)
 		}
 	}
 	if len(conflicts) == 0 {
@@ -95,7 +93,9 @@ func (s *Server) recordMessageConflicts(ctx context.Context, x *exchange, status
 	hasHolder := map[dispatch.MessageConflict]bool{}
 	for index := range outcomes {
 		if outcomes[index].Position != nil {
-			hasHolder[getConflict(index)] = true
+			for _, conflict := range statuses[index].listConflicts(outcomes[index].ID) {
+				hasHolder[conflict] = true
+			}
 		}
 	}
 	conflicts = slices.DeleteFunc(conflicts, func(conflict dispatch.MessageConflict) bool { return hasHolder[conflict] })
@@ -106,7 +106,28 @@ func (s *Server) recordMessageConflicts(ctx context.Context, x *exchange, status
 	return dispatch.MarkUnknown(err)
 }
 
-// reportOwnRecord is reportEntry, unless the message of request is known to have had another transaction with the ID of record.
+// listConflicts returns a conflict for paymentID, which is the ID of the transaction, and one for its UETR if it has one.
+func (t *transactionStatus) listConflicts(paymentID string) []dispatch.MessageConflict {
+	messageID := t.reported.Original.MessageID
+	conflicts := []dispatch.MessageConflict{{MessageID: messageID, Subject: payment.Subject{Kind: payment.SubjectPaymentID, Text: paymentID}}}
+	if uetr := strings.ToLower(t.reported.UETR); uetr != "" {
+		conflicts = append(conflicts, dispatch.MessageConflict{MessageID: messageID, Subject: payment.Subject{Kind: payment.SubjectUETR, Text: uetr}})
+	}
+	return conflicts
+}
+
+// listStatedKinds returns the kinds of the unique identifiers by which stated names the payment of record.
+func listStatedKinds(stated *payment.Selector, record *outgoingindex.Record) []payment.SubjectKind {
+	switch transfer := dispatch.DecodeTransfer(record); {
+	case stated.UETR == "" || transfer.UETR == "":
+		return []payment.SubjectKind{payment.SubjectPaymentID}
+	case stated.TransactionID != transfer.ID:
+		return []payment.SubjectKind{payment.SubjectUETR}
+	}
+	return []payment.SubjectKind{payment.SubjectPaymentID, payment.SubjectUETR}
+}
+
+// reportOwnRecord is reportEntry, unless the message of request is known to have had another transaction with the stated identifiers of record.
 func (s *Server) reportOwnRecord(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest, record *outgoingindex.Record, status *transactionStatus) error {
 	if err := s.reportEntry(ctx, request, s.newOwnEntry(record), status); err != nil || status.outcome.Uncertainty != "" {
 		return err
@@ -115,7 +136,7 @@ func (s *Server) reportOwnRecord(ctx context.Context, term *dispatch.Term, reque
 	if !request.HasMessageID() || request.Selector.Sequence != 0 {
 		return nil
 	}
-	hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, record)
+	hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, listStatedKinds(&request.Selector, record), record)
 	if hasConflict {
 		*status = transactionStatus{outcome: iso20022.Outcome{Uncertainty: iso20022.NewMismatch("OrgnlMsgId")}}
 		status.reported.Original = request.Original
