@@ -19,6 +19,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/recordstore"
@@ -30,6 +31,8 @@ import (
 func (g *Gateway) newCheckpointMonitor(directory *config.Directory, identity outgoingindex.Identity) (*checkpoint.Monitor, error) {
 	settings, prefix := &directory.Settings, fmt.Sprintf("checkpoints-%x-%d", identity.Cluster[:8], identity.Member)
 	monitor := &checkpoint.Monitor{DescribeGateway: g.describeGateway, TakeIncomingSnapshot: g.takeIncomingSnapshot, FindOfflineBlock: g.findOfflineBlock, Health: g.health}
+	// createIndexes sets g.returns later.
+	monitor.FindOfflinePredecessorBlock = func(ctx context.Context) protocol.Sequence { return g.returns.Predecessors.FindOfflineBlock(ctx) }
 	var objects archive.MutableStore
 	if settings.History.S3 != nil && settings.Gateway.CheckpointDirectory == "" {
 		bucket := *settings.History.S3

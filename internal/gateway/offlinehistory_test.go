@@ -55,3 +55,22 @@ func TestStatusNamesAnOfflineBlockThatARebuildNeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusNamesAnOfflineBlockWithAnUndatedPaymentOfAPredecessor(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.enableCheckpoints(2)
+	former, old := cluster.startPayer(), newPayment("old", "1")
+	sequence := former.requireSettled(old).Sequence
+	former.requireSettled(newPayment("later", "1"))
+	cluster.advanceDays(windowDays + 1)
+	successor := cluster.startSuccessor()
+	successor.requireOutcomes("repeated", old)
+	for _, expectedSequence := range []protocol.Sequence{sequence, 0} {
+		cluster.missingSequence.Store(uint64(expectedSequence))
+		require.WaitUntil(t, time.Minute, "the status changes", func() bool {
+			status := callEndpoint[httpserver.Status](successor, http.MethodGet, "/v1/status", nil, http.StatusOK)
+			hasProblem := slices.ContainsFunc(status.Problems, func(problem health.Problem) bool { return problem.Name == checkpoint.ProblemHistoryOffline })
+			return status.DiskLoss.OfflineSequence == expectedSequence && hasProblem == (expectedSequence != 0)
+		})
+	}
+}

@@ -20,6 +20,7 @@
   It now reports contention only if the claim that it replaces is not its own (`TestClaimAfterAReassignmentIsNoContention`). A gateway of v0.5.0 still reports it.
 - **Undated payments from before the window** still settled again after the first fix, as its own expected failure showed. A [second index](../successor-ids.md#undated-payments) now holds them.
   It costs a successor one more index lookup for each payment, for ever, if its predecessor has any undated record. Its undated payments wait for that index once at each gateway, also after the upgrade of an existing successor.
-  The index is in no checkpoint, so a lost disk needs those blocks again, which `status --can-replace-disk` does not check.
+  The index is in no checkpoint, so a lost disk needs those blocks again. An independent check moved them offline: `status --can-replace-disk` succeeded, and with the new disk undated payments and lookups of unknown IDs waited until the files were back.
+  The gateway now probes the oldest of those blocks, reports `gateway_recovery_history_offline`, and so fails that command (`TestStatusNamesAnOfflineBlockWithAnUndatedPaymentOfAPredecessor`). The wait itself remains.
   On five real replicas with business days of 3 s, all 600 resends of a removed voter's payments settled again before the fix, and none after it, also after a restart. Building the index and repeating them took 1.4 s.
   Tests: `internal/gateway/inherited_undated_test.go`.

@@ -68,11 +68,13 @@ type Monitor struct {
 	CheckLocation func(context.Context) (shouldPublish bool, risk error)
 	// FindOfflineBlock returns a block that a rebuild from history needs and no replica serves, or 0. It may be nil.
 	FindOfflineBlock func(context.Context) protocol.Sequence
-	Health           *health.Registry
+	// FindOfflinePredecessorBlock is FindOfflineBlock for the indexes of former members, which no checkpoint holds. Both or neither are nil.
+	FindOfflinePredecessorBlock func(context.Context) protocol.Sequence
+	Health                      *health.Registry
 
 	latest atomic.Pointer[roundResult]
-	// offlineSequence is the latest result of FindOfflineBlock.
-	offlineSequence atomic.Uint64
+	// These are the latest results of FindOfflineBlock and FindOfflinePredecessorBlock.
+	offlineSequence, offlinePredecessorSequence atomic.Uint64
 }
 
 type roundResult struct {
@@ -150,6 +152,7 @@ func (m *Monitor) EstimateDiskLoss() DiskLoss {
 	} else {
 		loss.OfflineSequence = protocol.Sequence(m.offlineSequence.Load())
 	}
+	loss.OfflineSequence = cmp.Or(protocol.Sequence(m.offlinePredecessorSequence.Load()), loss.OfflineSequence)
 	if gateway.Outbox != nil {
 		duration += outgoingindex.EstimateRebuild(held, gateway.Outbox.ListSummaries())
 	}

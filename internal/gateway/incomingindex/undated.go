@@ -2,7 +2,7 @@ package incomingindex
 
 // An undated payment holds its ID for ever, so each former member has a second index with those that it sent. That one is built
 // from the last block downwards, along the links between the blocks with undated records, and its cursor counts the blocks
-// that it has passed. See journal/successor-ids.md.
+// that it has passed. The cursor of a complete index exceeds retirement by the oldest block that it needed. See journal/successor-ids.md.
 
 import (
 	"bytes"
@@ -47,17 +47,38 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("read the undated payments of former member %d in blocks %d to %d, which f+1 replicas must have online: %w", x.Identity.Member, first, last, err)
 		}
-		last = getPreviousUndated(entries, first)
-		if err := x.store.Append(x.encoder.encodeUndated(entries), x.encodeState(x.retirement-last)); err != nil {
+		switch last = getPreviousUndated(entries, first); {
+		case last > 0:
+			cursor = x.retirement - last
+		case len(entries) > 0:
+			cursor = x.retirement + entries[0].Sequence
+		default:
+			cursor = x.retirement + first
+		}
+		if err := x.store.Append(x.encoder.encodeUndated(entries), x.encodeState(cursor)); err != nil {
 			return err
 		}
-		x.publishStore(x.store, x.retirement-last)
+		x.publishStore(x.store, cursor)
 		// Where most blocks have undated records, whole ranges are faster than the links.
 		if blockCount = min(2*blockCount, maxUndatedRangeBlocks); first-last > blockCount {
 			blockCount = 1
 		}
 	}
 	return nil
+}
+
+// FindOfflineBlock returns a block that a rebuild of an index of undated payments needs and that f+1 replicas do not serve, or 0.
+// History goes offline from its start, so it reads only the oldest block of each complete index.
+func (p *Predecessors) FindOfflineBlock(ctx context.Context) protocol.Sequence {
+	for _, index := range p.ListIndexes() {
+		if cursor := index.undated.GetCursor(); cursor > index.retirement {
+			oldest := cursor - index.retirement
+			if _, err := index.undated.scanUndatedRecords(ctx, oldest, oldest); err != nil && ctx.Err() == nil {
+				return oldest
+			}
+		}
+	}
+	return 0
 }
 
 // queryLastUndated returns a block after which the former member has no undated record, or 0 if there is none to read.
