@@ -16,6 +16,17 @@ func (s *Session) GetSendDelay() time.Duration {
 	return limitSendDelay(s.state.GetNextSendTime() - time.Since(s.client.startTime))
 }
 
+// GetSendTimeAfter returns the first time after readyTime at which the origin expects requests. While the origin has no
+// regular schedule, the result is the end of the send delay, which may precede readyTime.
+func (s *Session) GetSendTimeAfter(readyTime time.Time) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	elapsed := now.Sub(s.client.startTime)
+	remaining := s.state.GetSendTimeAfter(elapsed+readyTime.Sub(now)) - elapsed
+	return now.Add(min(remaining, limitSendDelay(remaining)))
+}
+
 func limitSendDelay(remaining time.Duration) time.Duration {
 	// A time after 2157 has no monotonic reading, so the last send is far ahead once such a clock is corrected.
 	if remaining < 0 || remaining > maxSendDelay {

@@ -42,16 +42,38 @@ func (s *Session) GetNextSendTime() time.Duration {
 		return 0
 	}
 	nextAt := times.lastSentAt + s.config.SendInterval
-	hasSchedule := s.config.FollowsOrigin && times.originEpoch == s.sender.originEpoch
+	hasSchedule := s.hasSchedule()
 	switch {
 	case hasSchedule && times.scheduledAt > times.lastSentAt:
 		nextAt = times.scheduledAt
 	case hasSchedule && times.interval > 0:
-		nextAt = times.lastSentAt + times.interval - (times.lastSentAt-times.scheduledAt)%times.interval
+		nextAt = times.getScheduledTimeAfter(times.lastSentAt)
 	default:
 		return nextAt
 	}
 	return min(nextAt, times.lastSentAt+maxScheduledDelay)
+}
+
+// GetSendTimeAfter is GetNextSendTime for requests that cannot be sent until after readyAt. It may return an earlier time
+// only if the origin has sent no interval.
+func (s *Session) GetSendTimeAfter(readyAt time.Duration) time.Duration {
+	nextAt := s.GetNextSendTime()
+	if nextAt > readyAt || !s.hasSchedule() || s.sendTimes.interval == 0 {
+		return nextAt
+	}
+	return min(s.sendTimes.getScheduledTimeAfter(readyAt), readyAt+maxScheduledDelay)
+}
+
+func (s *Session) hasSchedule() bool {
+	return s.config.FollowsOrigin && s.sendTimes.originEpoch == s.sender.originEpoch
+}
+
+// getScheduledTimeAfter needs an interval.
+func (t *sendTimes) getScheduledTimeAfter(instant time.Duration) time.Duration {
+	if t.scheduledAt > instant {
+		return t.scheduledAt
+	}
+	return instant + t.interval - (instant-t.scheduledAt)%t.interval
 }
 
 // getSendTime returns when the requests that the window allows may be sent. There is at least one.

@@ -48,3 +48,20 @@ func TestNextSendTimeFollowsTheScheduleOfTheOrigin(t *testing.T) {
 		})
 	}
 }
+
+func TestSendTimeAfterAnInstantIsThatOfTheNextBatch(t *testing.T) {
+	const lastSentAt = time.Second
+	for name, test := range map[string]struct{ interval, readyAfter, expected time.Duration }{
+		"before the next batch": {interval: 14 * millisecond, readyAfter: 11 * millisecond, expected: 12 * millisecond},
+		"at the next batch":     {interval: 14 * millisecond, readyAfter: 12 * millisecond, expected: 26 * millisecond},
+		"after a pause":         {interval: 14 * millisecond, readyAfter: 100 * millisecond, expected: 110 * millisecond},
+		"without an interval":   {readyAfter: 100 * millisecond, expected: 12 * millisecond},
+		"a long interval":       {interval: 500 * millisecond, readyAfter: 20 * millisecond, expected: 20*millisecond + maxScheduledDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &Session{config: Config{FollowsOrigin: true}}
+			s.sendTimes = sendTimes{lastSentAt: lastSentAt, scheduledAt: lastSentAt + 12*millisecond, interval: test.interval}
+			require.Equal(t, s.GetSendTimeAfter(lastSentAt+test.readyAfter)-lastSentAt, test.expected)
+		})
+	}
+}

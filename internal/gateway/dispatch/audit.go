@@ -3,18 +3,10 @@ package dispatch
 import (
 	"cmp"
 	"context"
-	"time"
 
-	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/audit"
 	"mirova.example/viewsync/payment"
 )
-
-// getSendDelay is that of session, less the write to the audit log. The sync then overlaps the wait for the origin's next
-// batch, which a request would otherwise miss.
-func (t *Term) getSendDelay(session *client.Session) time.Duration {
-	return max(session.GetSendDelay()-t.config.Audit.GetWriteDuration(), 0)
-}
 
 // writeAuditEntries precedes the signing of requests. It logs only what may change the ledger, and so neither repeats nor
 // refused rows, whose token has made no payment.

@@ -51,6 +51,7 @@ type dispatcher struct {
 	completed <-chan *sentRequest
 	// requestCount and operationCount describe what is in flight.
 	requestCount, operationCount int
+	sendTimes                    sendTimes
 	// auditSubjects is a buffer of writeAuditEntries.
 	auditSubjects []string
 }
@@ -74,15 +75,6 @@ func (t *Term) Run(session *client.Session, changes <-chan struct{}) error {
 	return context.Cause(t.lifetime)
 }
 
-// GetNextSendTime returns the earliest time at which the term signs a partly filled request.
-func (t *Term) GetNextSendTime() time.Time {
-	session := t.session.Load()
-	if session == nil {
-		return time.Time{}
-	}
-	return time.Now().Add(t.getSendDelay(session))
-}
-
 func (d *dispatcher) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -90,7 +82,7 @@ func (d *dispatcher) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		var delay time.Duration
 		if !isDue {
-			delay = d.getSendDelay(d.session.Load())
+			delay = d.sendTimes.getDelay(d.getSchedule(), time.Now())
 		}
 		hasPartial, err := d.sendRequests(delay <= 0)
 		if err != nil {
@@ -146,6 +138,7 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	if len(requests) == 0 {
 		return hasPartial, nil
 	}
+	planned := d.getSchedule().planWrite(time.Now())
 	if err := d.writeAuditEntries(groups); err != nil {
 		return false, err
 	}
@@ -153,6 +146,7 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 	if d.lifetime.Err() != nil {
 		return false, context.Cause(d.lifetime)
 	}
+	d.sendTimes.recordWrite(planned, time.Now())
 	sendTime := wallclock.ReadBootClock()
 	calls, err := d.session.Load().TrySendAll(requests)
 	for index, call := range calls {

@@ -16,9 +16,6 @@ import (
 	"mirova.example/viewsync/internal/support/recovery"
 )
 
-// readLeadTime covers the granularity of timers, and the work between reading a request and its being ready to sign.
-const readLeadTime = 2 * time.Millisecond
-
 // newPoller returns the poller that serves single payments in groups.
 func (s *Server) newPoller() (*poller.Poller, error) {
 	routes := s.listRoutes()
@@ -36,12 +33,12 @@ func (s *Server) newPoller() (*poller.Poller, error) {
 	})
 }
 
-func (s *Server) getNextReadTime() time.Time {
+func (s *Server) getNextReadTime(previousReadTime time.Time) time.Time {
 	term := s.Elector.GetRoute().Term
 	if term == nil {
 		return time.Time{}
 	}
-	return term.GetNextSendTime().Add(-readLeadTime)
+	return term.GetNextReadTime(previousReadTime)
 }
 
 // paymentGroup serves single payments that differ only in their bodies, with one authorization, context and submission.

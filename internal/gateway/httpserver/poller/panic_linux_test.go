@@ -20,7 +20,7 @@ import (
 func startPolledServer(t *testing.T, serveGroup func(context.Context, *Group)) (sendRequests func() error) {
 	config := *newTestReader().config
 	config.IdleTimeout = time.Minute
-	config.GetNextReadTime = time.Now
+	config.GetNextReadTime = func(previousReadTime time.Time) time.Time { return previousReadTime }
 	config.ServeGroup = serveGroup
 	poller, err := New(config)
 	require.NoError(t, err)

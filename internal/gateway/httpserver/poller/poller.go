@@ -38,8 +38,9 @@ type Config struct {
 	MaxHeaderFields            int
 	MaxHeaderSize, MaxBodySize int
 	IdleTimeout, WriteTimeout  time.Duration
-	// GetNextReadTime returns the time before which delivering a request would not make its response earlier.
-	GetNextReadTime func() time.Time
+	// GetNextReadTime returns the time before which delivering a request that has arrived after previousReadTime would not
+	// make its response earlier.
+	GetNextReadTime func(previousReadTime time.Time) time.Time
 	// WaitForProcessor separates the ticks of a poller that has a backlog. It fails only after ctx has ended.
 	WaitForProcessor func(ctx context.Context) error
 	// ServeGroup runs on a goroutine of its own. It must call Respond or Release once for each request before it
@@ -89,7 +90,7 @@ func (p *Poller) Run(ctx context.Context) {
 			tasks.Go(func() { p.serveGroup(ctx, group) })
 		}
 		clear(reader.groups)
-		p.waitForTick(ctx, readyCount, tickTime.Sub(previousTickTime))
+		p.waitForTick(ctx, readyCount, tickTime, tickTime.Sub(previousTickTime))
 		previousTickTime = tickTime
 	}
 	tasks.Wait()
@@ -122,15 +123,15 @@ func (p *Poller) readConnections(ctx context.Context, reader *requestReader, now
 	return len(descriptors)
 }
 
-// waitForTick follows a tick that has found readyCount connections, elapsed after the previous one.
-func (p *Poller) waitForTick(ctx context.Context, readyCount int, elapsed time.Duration) {
-	delay := min(time.Until(p.config.GetNextReadTime()), maxInterval)
+// waitForTick follows the tick at tickTime, which has found readyCount connections, elapsed after the previous one.
+func (p *Poller) waitForTick(ctx context.Context, readyCount int, tickTime time.Time, elapsed time.Duration) {
 	switch readyCount {
 	case maxReadyCount:
 		_ = p.config.WaitForProcessor(ctx) // Run checks ctx.
 	case 0:
 		p.ready.waitForInput()
 	default:
+		delay := min(time.Until(p.config.GetNextReadTime(tickTime)), maxInterval)
 		fillTime := min(elapsed, maxInterval) * targetReadyCount / time.Duration(readyCount)
 		time.Sleep(max(min(delay, fillTime), minInterval))
 	}
