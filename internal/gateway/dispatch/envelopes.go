@@ -20,6 +20,8 @@ var ErrMisaddressed = errors.New("a creditor has another owner than the gateway 
 type Sealer interface {
 	// SealTransfers replaces Data of each of transfers, from payment.CompactVersion on. It may wait for replicas.
 	SealTransfers(ctx context.Context, transfers []sealing.Transfer) error
+	// SealKnownTransfers is SealTransfers that sets IsDeferred of each transfer for which it would wait.
+	SealKnownTransfers(transfers []sealing.Transfer) error
 	// InvalidateOwners follows a result of payment.ReasonWrongEnvelopeKey in the block at sequence.
 	InvalidateOwners(sequence protocol.Sequence)
 	// ObserveExecution takes each request that has executed, with a result of wallclock.ReadBootClock from before it was sent.
@@ -35,6 +37,15 @@ type Opener interface {
 
 // sealOperations sets sealed of each transfer that may execute, or refuses it.
 func (t *Term) sealOperations(operations []*operation) error {
+	return t.applySealer(operations, func(transfers []sealing.Transfer) error { return t.config.Sealer.SealTransfers(t.lifetime, transfers) })
+}
+
+// sealKnownOperations is sealOperations that withdraws each transfer that would wait for replicas, and sets its isDeferred.
+func (t *Term) sealKnownOperations(operations []*operation) error {
+	return t.applySealer(operations, t.config.Sealer.SealKnownTransfers)
+}
+
+func (t *Term) applySealer(operations []*operation, sealTransfers func([]sealing.Transfer) error) error {
 	transfers := make([]sealing.Transfer, 0, len(operations))
 	for _, current := range operations {
 		if current.needsSealing() {
@@ -44,7 +55,7 @@ func (t *Term) sealOperations(operations []*operation) error {
 	if len(transfers) == 0 {
 		return nil
 	}
-	if err := t.config.Sealer.SealTransfers(t.lifetime, transfers); err != nil {
+	if err := sealTransfers(transfers); err != nil {
 		if t.lifetime.Err() != nil {
 			return ErrTermEnded
 		}
@@ -54,9 +65,13 @@ func (t *Term) sealOperations(operations []*operation) error {
 		if !current.needsSealing() {
 			continue
 		}
-		if transfers[0].HasMistypedIBAN {
+		switch {
+		case transfers[0].IsDeferred:
+			current.isDeferred = true
+			current.isWithdrawn = true
+		case transfers[0].HasMistypedIBAN:
 			current.refuseMistypedIBAN(t.calendar.Load())
-		} else {
+		default:
 			current.sealed = transfers[0].Data
 		}
 		transfers = transfers[1:]

@@ -51,6 +51,8 @@ type operation struct {
 	isRefusedByPin bool
 	// checkIndependentGroup sets isKnown if it has found holder, and isWithdrawn if the operation gets no outcome.
 	isKnown, isWithdrawn bool
+	// isDeferred means that the operation was withdrawn only because its envelope needs an answer of the replicas.
+	isDeferred bool
 	// failure is the Outcome.Failure of an operation that checkIsolatedGroup has withdrawn.
 	failure error
 	// isSettled means that the result in record has no reason.

@@ -192,6 +192,37 @@ func TestSteadyLoadWaitsForNoConfirmation(t *testing.T) {
 	}
 }
 
+func TestOnlyTransfersThatNeedReplicasAreDeferred(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sealer, cluster := startSealer(t)
+		const unlistedIBAN = "GB82WEST12345698765432"
+		listDeferred := func() (areDeferred [3]bool) {
+			var transfers []Transfer
+			for _, creditor := range []string{testIBAN, unlistedIBAN, "opened"} {
+				data, err := payment.AppendUnsealedTransfer(nil, payment.Transfer{ID: "p", Debtor: "debtor", Creditor: creditor, Amount: 1, Reference: "private"})
+				require.NoError(t, err)
+				transfers = append(transfers, Transfer{Data: data})
+			}
+			requestCount := cluster.queryCount + cluster.orderedReadCount
+			require.NoError(t, sealer.SealKnownTransfers(transfers))
+			require.Equal(t, cluster.queryCount+cluster.orderedReadCount, requestCount)
+			for index, transfer := range transfers {
+				require.Equal(t, bytes.Contains(transfer.Data, []byte("private")), transfer.IsDeferred)
+				areDeferred[index] = transfer.IsDeferred
+			}
+			return areDeferred
+		}
+		require.Equal(t, listDeferred(), [3]bool{true, true, true})
+		requireRecipient(t, sealer, privateTransfer, 1)
+		require.Equal(t, listDeferred(), [3]bool{false, true, true})
+		time.Sleep(envelope.PropagationTime + 1)
+		require.Equal(t, listDeferred(), [3]bool{true, true, true})
+		requireRecipient(t, sealer, privateTransfer, 1)
+		sealer.InvalidateOwners(cluster.appendBlock(2))
+		require.Equal(t, listDeferred(), [3]bool{true, true, true})
+	})
+}
+
 func TestInvalidatedOwnersAreReadAgainAtOnce(t *testing.T) {
 	sealer, cluster := startSealer(t)
 	requireRecipient(t, sealer, privateTransfer, 1)

@@ -74,20 +74,42 @@ type Transfer struct {
 	BankCodes payment.BankCodeAccounts
 	// HasMistypedIBAN is a result of SealTransfers. Data is then unchanged, and must not be sent.
 	HasMistypedIBAN bool
+	// IsDeferred is a result of SealKnownTransfers. Data is then unchanged, and needs SealTransfers.
+	IsDeferred bool
+}
+
+// newRun also returns a pointer to each of transfers. The caller must put the run's instruction into instructionPool.
+func (s *Sealer) newRun(transfers []Transfer) (sealingRun, []*Transfer) {
+	const typicalGrowth = 48
+	size := 0
+	pointers := make([]*Transfer, len(transfers))
+	for index := range transfers {
+		size += len(transfers[index].Data) + typicalGrowth
+		pointers[index] = &transfers[index]
+	}
+	return sealingRun{Sealer: s, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}, pointers
+}
+
+// SealKnownTransfers is SealTransfers that sets IsDeferred in place of a wait for owners.
+func (s *Sealer) SealKnownTransfers(transfers []Transfer) (err error) {
+	run, unsealed := s.newRun(transfers)
+	defer instructionPool.Put(run.instruction)
+	if known := s.owners.Load(); known != nil {
+		run.table = known.table
+		run.isTableFresh = s.isConfirmedSince(known, s.config.ReadClock()-envelope.PropagationTime)
+		unsealed, err = run.sealForKnownOwners(unsealed)
+	}
+	for _, transfer := range append(unsealed, run.mistyped...) {
+		transfer.IsDeferred = true
+	}
+	return err
 }
 
 // SealTransfers replaces Data of each of transfers, which have no envelope, unless the cluster has not reached
 // payment.CompactVersion. It waits for the replicas if it does not know the owner of an account, and if an envelope
 // needs keys and owners that it has not confirmed within envelope.PropagationTime.
 func (s *Sealer) SealTransfers(ctx context.Context, transfers []Transfer) error {
-	const typicalGrowth = 48
-	size := 0
-	unsealed := make([]*Transfer, len(transfers))
-	for index := range transfers {
-		size += len(transfers[index].Data) + typicalGrowth
-		unsealed[index] = &transfers[index]
-	}
-	run := sealingRun{Sealer: s, buffer: make([]byte, 0, size), instruction: instructionPool.Get().(*payment.Instruction)}
+	run, unsealed := s.newRun(transfers)
 	defer instructionPool.Put(run.instruction)
 	callTime := s.config.ReadClock()
 	for {
@@ -138,7 +160,7 @@ func (r *sealingRun) sealTransfers(ctx context.Context, callTime time.Duration, 
 	return nil
 }
 
-// sealingRun is one call of SealTransfers.
+// sealingRun is one call of SealTransfers or SealKnownTransfers.
 type sealingRun struct {
 	*Sealer
 	table *ownerTable
