@@ -109,8 +109,8 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 	options.OnExecuted = indexer.AddBlock
 	go indexer.Run(ctx)
 	if !directory.Settings.Gateway.Disabled {
-		options.RunGateway = func(ctx context.Context, onOrdering func(query.Ordering)) error {
-			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health, OnOrdering: onOrdering})
+		options.RunGateway = func(ctx context.Context, onOrdering func(query.Ordering), isCaughtUp func() bool) error {
+			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health, OnOrdering: onOrdering, IsReplicaCaughtUp: isCaughtUp})
 			if err != nil {
 				return err
 			}

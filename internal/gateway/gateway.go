@@ -53,6 +53,8 @@ type Options struct {
 	AdminAddress string
 	// OnOrdering, if set, periodically receives what the replicas claim while the member's own has no quorum.
 	OnOrdering func(query.Ordering)
+	// IsReplicaCaughtUp is set if a replica shares the process. After a start, the gateway leaves it the processors until then.
+	IsReplicaCaughtUp func() bool
 	// StopsForReplacedKey lets Run return ErrKeyReplaced. The Run of a participant always may.
 	StopsForReplacedKey bool
 	// StopsForRemoval lets Run return config.ErrMemberRemoved.
@@ -99,7 +101,7 @@ func Listen(directory *config.Directory, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	g.reader = g.client.GetReader()
-	if err := g.createParts(options.AdminAddress); err != nil {
+	if err := g.createParts(&options); err != nil {
 		g.client.Close()
 		return nil, err
 	}
@@ -127,7 +129,7 @@ func (g *Gateway) openClient(options Options) (err error) {
 	return err
 }
 
-func (g *Gateway) createParts(adminAddress string) (err error) {
+func (g *Gateway) createParts(options *Options) (err error) {
 	directory := g.directory
 	authenticator, tokenError := access.NewAuthenticator(access.Store{Directory: directory}, g.health)
 	currency, currencyError := paymentconfig.GetCurrency(directory.Cluster)
@@ -168,12 +170,12 @@ func (g *Gateway) createParts(adminAddress string) (err error) {
 	})
 	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
 	g.server, err = httpserver.Listen(httpserver.Config{
-		Directory: directory, AdminAddress: adminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring, Sealer: g.sealer,
+		Directory: directory, AdminAddress: options.AdminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring, Sealer: g.sealer,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Acceptance: g.acceptance, Statements: g.statements, Checkpoints: g.checkpoints,
 		Authenticator: authenticator, MaxReceiptRequests: limits.GatewayConnections / connectionShare, Health: g.health, Logger: g.logger,
-		UncleanLiquidity: uncleanLiquidity,
-		Audit:            auditLog,
-		AccessLog:        access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
+		UncleanLiquidity: uncleanLiquidity, IsReplicaCaughtUp: options.IsReplicaCaughtUp,
+		Audit:     auditLog,
+		AccessLog: access.NewLog(access.OpenLogFile(directory.GetAccessLogPath(), directory.Settings.Gateway.AccessLogFiles), g.health),
 	})
 	return err
 }

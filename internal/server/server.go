@@ -54,7 +54,7 @@ type Options struct {
 	EnableProfiling bool
 	// RunGateway, if set, runs beside the replica until its context ends. Its error stops the replica.
 	// It passes to onOrdering what it learns as a client of the other replicas.
-	RunGateway func(ctx context.Context, onOrdering func(query.Ordering)) error
+	RunGateway func(ctx context.Context, onOrdering func(query.Ordering), isCaughtUp func() bool) error
 	// Intercept, if set, makes the replica faulty. Only fault tests set it.
 	Intercept InterceptorFactory
 }
@@ -212,7 +212,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	if s.RunGateway != nil {
 		group.Go(func() {
 			// watchRemoval decides when a removed replica stops.
-			if err := s.RunGateway(serving, s.monitor.SetClientOrdering); err != nil && !errors.Is(err, config.ErrMemberRemoved) {
+			if err := s.RunGateway(serving, s.monitor.SetClientOrdering, s.isCaughtUp); err != nil && !errors.Is(err, config.ErrMemberRemoved) {
 				s.reportFailure(err)
 			}
 		})

@@ -104,6 +104,11 @@ func (s *server) getLastExecuted() (sequence protocol.Sequence, hasCaughtUp bool
 	return sequence, state != node.StateStarting && state != node.StateSyncing && state != node.StateDiverged
 }
 
+func (s *server) isCaughtUp() bool {
+	_, hasCaughtUp := s.getLastExecuted()
+	return hasCaughtUp
+}
+
 func (s *server) getEvidence() (evidence admin.Evidence, isAvailable bool) {
 	n := s.node.Load()
 	isAvailable = n != nil && s.loop.runEvent(func() { evidence = admin.NewEvidence(n.GetEpochs(), n.GetEvidence()) })

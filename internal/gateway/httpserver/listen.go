@@ -70,6 +70,9 @@ func bindListeners(parts *Config, idleGate *idlegate.Gate) (_ *listeners, err er
 	if err != nil {
 		return nil, fmt.Errorf("gateway: %w", err)
 	}
+	if parts.IsReplicaCaughtUp != nil {
+		socket = newStartupListener(socket, parts.hasStarted)
+	}
 	bound.apiConnections = listener.NewQueueing(poller.WrapListener(socket), func() int { return getLimits().GatewayConnections })
 	registerConnectionMetrics(parts.Health.Metrics, bound.apiConnections)
 	if bound.apiListener = bound.apiConnections; bound.certificates != nil {

@@ -106,8 +106,10 @@ type Config struct {
 	Audit         *audit.Log
 	// MaxReceiptRequests bounds the requests for receipts that are in progress.
 	MaxReceiptRequests int
-	Health             *health.Registry
-	Logger             *slog.Logger
+	// IsReplicaCaughtUp is nil unless a replica shares the process.
+	IsReplicaCaughtUp func() bool
+	Health            *health.Registry
+	Logger            *slog.Logger
 }
 
 // Server is the HTTP API of one member.
