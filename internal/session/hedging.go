@@ -77,7 +77,7 @@ func (s *Session) handleLateRequest(now time.Duration) {
 	s.discardHedgeTarget()
 	h.copyCount++
 	if h.target, h.hasTarget = s.origins.selectAlternative(now, t.origin); h.hasTarget {
-		s.statistics.ResentRequests++
+		s.recordCopies(now, s.calls[:1])
 		s.sendCalls(h.target, s.calls[:1])
 	}
 }

@@ -57,7 +57,7 @@ func (s *Session) startProbeIfDue(now time.Duration) {
 		return
 	}
 	r.originEpoch, r.target, r.sentAt, r.latencyBefore = t.originEpoch, target, now, t.roundLatency.value
-	s.statistics.ResentRequests += t.sentCount
+	s.recordCopies(now, s.calls[:t.sentCount])
 	s.sendCalls(target, s.calls[:t.sentCount])
 }
 

@@ -96,6 +96,14 @@ func (o *origins) shortenPenalty(now time.Duration, replica protocol.MemberID) {
 	state.avoidUntil = min(state.avoidUntil, now+state.getPenalty(unavailablePenalty))
 }
 
+// cancelPenalty follows proof that the latest failure of replica was that of the cluster.
+func (o *origins) cancelPenalty(replica protocol.MemberID) {
+	state := &o.states[replica]
+	state.failureCount = max(state.failureCount-1, 0)
+	state.avoidUntil = 0
+	state.suspectRounds = 0
+}
+
 // isCurrent reports whether replica has answered the latest round. One that is dead, cut off or
 // catching up has not, and neither has one that is not subscribed.
 func (o *origins) isCurrent(replica protocol.MemberID) bool {

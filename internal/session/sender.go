@@ -219,11 +219,7 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	if sendAt := s.getSendTime(); now < sendAt {
 		return sendAt
 	}
-	if preferred := s.origins.preferred; t.hasOrigin && t.origin != preferred && t.previousCount == 0 && s.origins.isUsable(now, preferred) {
-		if s.setSubscribed(preferred, true); s.origins.isCurrent(preferred) {
-			s.leaveOrigin(now)
-		}
-	}
+	s.returnToPreferredOrigin(now)
 	if !t.hasOrigin {
 		if t.origin, t.hasOrigin = s.origins.selectOrigin(now); !t.hasOrigin {
 			return Never
@@ -236,6 +232,21 @@ func (s *Session) sendRequests(now time.Duration) time.Duration {
 	s.startProbeIfDue(now)
 	s.sendTimes.lastSentAt = now
 	return Never
+}
+
+// returnToPreferredOrigin leaves another origin once the preferred one has no penalty and replies.
+func (s *Session) returnToPreferredOrigin(now time.Duration) {
+	t, preferred := &s.sender, s.origins.preferred
+	isOriginIdle := t.sentCount == 0 && !t.isStopAndWait
+	if !t.hasOrigin || t.origin == preferred || t.previousCount > 0 && !isOriginIdle || !s.origins.isUsable(now, preferred) {
+		return
+	}
+	s.setSubscribed(preferred, true)
+	if s.origins.isCurrent(preferred) {
+		s.leaveOrigin(now)
+		// An idle origin delivers nothing for which the resending could wait.
+		t.isStopAndWait = t.isStopAndWait && !isOriginIdle
+	}
 }
 
 func (s *Session) canSendNextCall() bool {
@@ -255,7 +266,7 @@ func (s *Session) takeCalls(now time.Duration) []*Call {
 		if t.sentCount == s.signedCount {
 			s.numberNextCall(now)
 		} else {
-			s.statistics.ResentRequests++
+			s.recordCopies(now, s.calls[t.sentCount:t.sentCount+1])
 		}
 		call := s.calls[t.sentCount]
 		if call.originEpoch != t.originEpoch {
@@ -265,6 +276,14 @@ func (s *Session) takeCalls(now time.Duration) []*Call {
 		t.sentWeight += call.Request.Weight()
 	}
 	return s.calls[first:t.sentCount]
+}
+
+// recordCopies precedes each sending of calls but the first.
+func (s *Session) recordCopies(now time.Duration, calls []*Call) {
+	s.statistics.ResentRequests += len(calls)
+	for _, call := range calls {
+		call.copiedAt = min(call.copiedAt, now)
+	}
 }
 
 // sendCalls sends calls to replica, in Submits that fit the frame limit of the session's key.

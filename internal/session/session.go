@@ -87,6 +87,8 @@ type Call struct {
 	// sentAt is when the request first went to the origin with originEpoch.
 	sentAt      time.Duration
 	originEpoch uint64
+	// copiedAt is when the request was first sent again, or Never.
+	copiedAt time.Duration
 }
 
 // Statistics counts a session's recovery actions.
@@ -125,6 +127,7 @@ type Session struct {
 	sendTimes     sendTimes
 	hedging       hedging
 	latencyProbe  latencyProbe
+	timeoutReview timeoutReview
 	origins       origins
 	subscriptions subscriptions
 	statistics    Statistics
@@ -174,6 +177,7 @@ func (s *Session) Advance(now time.Duration) time.Duration {
 		s.widenSubscriptions(now, false)
 		s.sender.timeoutCount++
 		s.discardHedgeTarget()
+		s.startTimeoutReview()
 		s.abandonOrigin(now, timeoutPenalty)
 	}
 	if now >= s.getHedgeTime() {
@@ -242,6 +246,7 @@ func (s *Session) finishConfirmedCalls(now time.Duration) {
 		case call.confirmed.Status == protocol.ReplyExecuted:
 			s.isOpen = true
 			s.recordProgress(now, call)
+			s.reviewTimeout(now, call)
 			s.calls[0] = nil
 			s.calls, s.signedCount = s.calls[1:], s.signedCount-1
 			s.evaluateProbe(now, call)
@@ -288,7 +293,7 @@ func (s *Session) numberNextCall(now time.Duration) {
 	request.Key, request.Session = s.config.Key, s.number
 	request.PublicKey = s.config.PublicKey
 	request.Digest = request.ComputeDigest(request.Key)
-	call.signedAt, call.firstReplyAt = now, Never
+	call.signedAt, call.firstReplyAt, call.copiedAt = now, Never, Never
 	s.signedCount++
 }
 
