@@ -7,8 +7,16 @@ import (
 	"mirova.example/viewsync/internal/protocol/clientapi"
 )
 
-// maxScheduledDelay bounds the time after a send for which an origin can hold back the next one.
-const maxScheduledDelay = 25 * time.Millisecond
+const (
+	// maxScheduledDelay bounds the time after a send for which an origin can hold back the next one. The preferred origin has
+	// maxPreferredDelay, which covers the longest interval of a leader with the default timeout.
+	maxScheduledDelay = 25 * time.Millisecond
+	maxPreferredDelay = 64 * time.Millisecond
+	// Without a schedule, the time between two sends is at least the age of the oldest request divided by ageDivisor.
+	// That does not apply to unsent requests of fullSendWeight, beside which a signature costs little.
+	ageDivisor     = 8
+	fullSendWeight = 16 << 10
+)
 
 // sendTimes holds what decides the time of the next send. The requests of one send share a signature, so a session
 // sends once for each batch of its origin.
@@ -41,7 +49,7 @@ func (s *Session) GetNextSendTime() time.Duration {
 	if times.lastSentAt == 0 {
 		return 0
 	}
-	nextAt := times.lastSentAt + s.config.SendInterval
+	var nextAt time.Duration
 	hasSchedule := s.hasSchedule()
 	switch {
 	case hasSchedule && times.scheduledAt > times.lastSentAt:
@@ -49,9 +57,34 @@ func (s *Session) GetNextSendTime() time.Duration {
 	case hasSchedule && times.interval > 0:
 		nextAt = times.getScheduledTimeAfter(times.lastSentAt)
 	default:
-		return nextAt
+		return times.lastSentAt + s.getUnscheduledInterval()
 	}
-	return min(nextAt, times.lastSentAt+maxScheduledDelay)
+	return min(nextAt, times.lastSentAt+s.getMaxScheduledDelay())
+}
+
+func (s *Session) getMaxScheduledDelay() time.Duration {
+	if s.sender.isOrigin(s.origins.preferred) {
+		return maxPreferredDelay
+	}
+	return maxScheduledDelay
+}
+
+// getUnscheduledInterval grows with the wait for the cluster. A stall ends the origin's regular schedule, and every further
+// send costs each replica a signature check.
+func (s *Session) getUnscheduledInterval() time.Duration {
+	if !s.config.FollowsOrigin || s.signedCount == 0 || s.hasFullSend() {
+		return s.config.SendInterval
+	}
+	age := s.sendTimes.lastSentAt - s.calls[0].signedAt
+	return max(s.config.SendInterval, min(age/ageDivisor, maxScheduledDelay))
+}
+
+func (s *Session) hasFullSend() bool {
+	weight := 0
+	for index := s.sender.sentCount; index < len(s.calls) && weight < fullSendWeight; index++ {
+		weight += s.calls[index].Request.Weight()
+	}
+	return weight >= fullSendWeight
 }
 
 // GetSendTimeAfter is GetNextSendTime for requests that cannot be sent until after readyAt. It may return an earlier time
@@ -61,7 +94,7 @@ func (s *Session) GetSendTimeAfter(readyAt time.Duration) time.Duration {
 	if nextAt > readyAt || !s.hasSchedule() || s.sendTimes.interval == 0 {
 		return nextAt
 	}
-	return min(s.sendTimes.getScheduledTimeAfter(readyAt), readyAt+maxScheduledDelay)
+	return min(s.sendTimes.getScheduledTimeAfter(readyAt), readyAt+s.getMaxScheduledDelay())
 }
 
 func (s *Session) hasSchedule() bool {

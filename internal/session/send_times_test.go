@@ -34,7 +34,8 @@ func TestNextSendTimeFollowsTheScheduleOfTheOrigin(t *testing.T) {
 			committee.BaseTimeout = 500 * millisecond
 			s := &Session{
 				config: Config{Committee: committee, SendInterval: sendInterval, FollowsOrigin: !test.hasFixedInterval},
-				sender: sender{hasOrigin: true, originEpoch: 1}, calls: []*Call{{sentAt: firstSentAt}}, signedCount: 1,
+				sender: sender{hasOrigin: true, originEpoch: 1}, calls: []*Call{{signedAt: firstSentAt, sentAt: firstSentAt}}, signedCount: 1,
+				origins: origins{preferred: 2},
 			}
 			s.sendTimes.lastSentAt = firstSentAt + test.lastSentAfter
 			header := clientapi.SubmitHeader{FirstNumber: test.number}
@@ -63,5 +64,28 @@ func TestSendTimeAfterAnInstantIsThatOfTheNextBatch(t *testing.T) {
 			s.sendTimes = sendTimes{lastSentAt: lastSentAt, scheduledAt: lastSentAt + 12*millisecond, interval: test.interval}
 			require.Equal(t, s.GetSendTimeAfter(lastSentAt+test.readyAfter)-lastSentAt, test.expected)
 		})
+	}
+}
+
+func TestOnlyThePreferredOriginGetsALongInterval(t *testing.T) {
+	for origin, expected := range []time.Duration{60 * millisecond, maxScheduledDelay} {
+		s := &Session{config: Config{FollowsOrigin: true}, sender: sender{hasOrigin: true, origin: protocol.MemberID(origin)}}
+		s.sendTimes = sendTimes{lastSentAt: time.Second, scheduledAt: time.Second, interval: 60 * millisecond}
+		require.Equal(t, s.GetNextSendTime()-time.Second, expected)
+		s.sendTimes.interval = time.Second
+		require.Equal(t, s.GetNextSendTime()-time.Second <= maxPreferredDelay, true)
+	}
+}
+
+func TestSessionWithoutAScheduleSendsLessOftenWhileItWaits(t *testing.T) {
+	for age, expected := range map[time.Duration]time.Duration{0: 3 * millisecond, 80 * millisecond: 10 * millisecond, time.Second: maxScheduledDelay} {
+		s := &Session{config: Config{FollowsOrigin: true, SendInterval: 3 * millisecond}, calls: []*Call{{signedAt: time.Second}}, signedCount: 1}
+		s.sendTimes.lastSentAt = time.Second + age
+		require.Equal(t, s.GetNextSendTime()-s.sendTimes.lastSentAt, expected)
+		s.calls = append(s.calls, &Call{Request: protocol.Request{Payload: make([]byte, fullSendWeight)}})
+		require.Equal(t, s.GetNextSendTime()-s.sendTimes.lastSentAt, 3*millisecond)
+		s.calls = nil
+		s.signedCount = 0
+		require.Equal(t, s.GetNextSendTime()-s.sendTimes.lastSentAt, 3*millisecond)
 	}
 }
