@@ -44,7 +44,7 @@ type SessionOptions struct {
 	// QueueSize bounds all unfinished requests. Those beyond the window wait unsigned.
 	QueueSize int
 	// SendInterval is the least time between two writes to the origin. By default the session writes just in time for
-	// each batch of the origin, and at least every 25 ms.
+	// each batch of the origin, and at least every 64 ms.
 	SendInterval time.Duration
 	// SubscribeToAll takes replies from every replica, not only from the fastest f+1 and a few more.
 	// It hides the failure of a replying replica completely, but more than doubles the cost of replies,

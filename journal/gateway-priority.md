@@ -57,3 +57,18 @@ The table has smaller runs of `BenchmarkRecoveryFromAnOutage`, with TLS, an outa
 | **The same with 1,500** | 4 s | 2 to 3 s |
 
 The last column needs a handshake for half of its payments, and only a higher limit helps it. With 500, a pool of 15,000 at 6,000 a second recovered in 3 s in place of 10.
+
+## The start after an outage
+
+While a process is down, its firm's callers retry, in one test on 12,000 connections. The restarted gateway accepted all of them at once. Their 24,000 goroutines took the processors from the replica, which was still loading
+its state, and ten restarts on 31 machines rejoined in 2.8 / 6.2 / 7.9 s (half / 90% / last). A connection that waits in the kernel costs nothing, and its caller does not dial again.
+
+| Option, with four replicas and 3 million accounts on four cores, one run each | Rejoin, s |
+|---|---|
+| A pool of 64 connections, for comparison | 0.54 |
+| Accept at once | 1.33 |
+| The idle gate before each accept | 1.18 |
+| 500 a second until the replica has caught up | 0.70 |
+
+On the 31 machines, 500 a second until the replica had caught up and the gateway paid gave 1.2 / 3.0 / 4.9 s. The last ones had caught up by their own log, and fell behind again when the remaining connections arrived.
+So 2,000 a second follow until the backlog has ended. A limit for a fixed time would also have slowed a pool that grows after a start without an outage.

@@ -1,0 +1,25 @@
+# Timeouts that were not the origin's fault
+
+**Problem.** A session cannot tell a silent origin from a stalled cluster, and left its origin for 15 s after each timeout, doubling up to 2 minutes. On 31 machines a cold start or a view change stalls
+the cluster for longer than the timeout of about 300 ms, so most gateways left their own replica together. In one traced run, 80% of the requests went through another replica without any fault,
+and 57% with ten replicas down. Each paid a further hop, and had no useful schedule. Each change of origin also resends the window, and holds new requests for a round trip.
+
+The old remedy shortened the penalty if a request that was not resent was confirmed. It kept the doubling, and a small backlog is resent before that proof can arrive.
+
+| Option | Result |
+|---|---|
+| Compare the block's time with that of the copy | Not possible: a block's time may be 0.7 s old |
+| Count the blocks between two replies | Not built. A slow origin in an otherwise idle cluster looks like a stall |
+| Return after 1 s, and double only then | Not built. A withholding origin would get a second turn in each fault |
+| Name the origin in the reply | Not built. It changes the wire format and the reply cache |
+| **Look for a request that only the origin can have delivered** | Chosen |
+
+A request counts as the origin's if it was never copied, or was confirmed within half the lowest latency after its first copy. That alone would also clear a slow origin that delivers at last. So the request must have taken less than twice the
+usual latency, or an earlier copy through another replica must have taken longer than that. The penalty and its doubling are then undone, and the remaining requests go to the origin.
+
+**Wrong guess: that this was enough.** In the next run, 38% of the requests still went elsewhere after a view change of 0.53 s. The request that timed out had been late first, which made the origin suspect, and the backlog's next late request then
+ended its use with the long penalty. The suspicion is now undone too.
+
+In the model, with a latency of 100 ms, the session was not back 300 ms after the stall for any of 25 lengths from 0.3 to 2 s. It now is for all, and an origin that is itself late by as much keeps its penalty.
+
+**What remains.** A session with one request in flight has no such proof, and keeps the old penalty. A faulty own replica can have itself cleared by releasing its requests at the timeout, and so delay its own member by about that much.
