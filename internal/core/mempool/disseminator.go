@@ -120,19 +120,25 @@ func (d *Disseminator) SendBatch(batch *protocol.Batch) bool {
 }
 
 // chooseRoute returns the request for the next relay with the fewest reports among those that are near, healthy and
-// within their share, or nil. The leader gets its copy directly, and so do the reporters within the direct budget.
+// within their share, or nil. Among equals it avoids a slow one, which would delay every vote for the batch. The leader gets
+// its copy directly, and so do the reporters within the direct budget.
 func (d *Disseminator) chooseRoute(batch *protocol.Batch) (request *protocol.RelayRequest) {
-	voters, first, lowestCount := d.committee.ListVoters(), d.nextRelay+1, math.MaxInt
-	for offset := 0; offset < len(voters) && lowestCount > 0; offset++ {
+	voters, first, lowestCost := d.committee.ListVoters(), d.nextRelay+1, math.MaxInt
+	for offset := 0; offset < len(voters) && lowestCost > 0; offset++ {
 		voter := voters[(first+offset)%len(voters)]
 		relay := &d.relays[voter]
 		if voter == d.leader || !d.peers.IsNearAndHealthy(voter) || relay.outstandingBytes > protocol.MaxBatchWeight/2 ||
 			d.verifier.WasQuarantined(voter, relayBackoffTimeouts*d.committee.BaseTimeout) {
 			continue
 		}
-		if reporters := relay.listReporters(d.runtime.Now()); len(reporters) < lowestCount {
+		reporters := relay.listReporters(d.runtime.Now())
+		cost := 2 * len(reporters)
+		if d.peers.IsSlowerThanMedian(voter) {
+			cost++
+		}
+		if cost < lowestCost {
 			request = &protocol.RelayRequest{Batch: batch, Relay: voter, Direct: reporters}
-			lowestCount, d.nextRelay = len(reporters), (first+offset)%len(voters)
+			lowestCost, d.nextRelay = cost, (first+offset)%len(voters)
 		}
 	}
 	if request == nil {

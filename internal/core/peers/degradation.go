@@ -9,6 +9,9 @@ import (
 // degradedFactor is the multiple of the others' delay above which a replica is degraded. See journal/gray-failures.md.
 const degradedFactor = 3
 
+// queueingTolerance is the difference between two queueing delays that is measurement noise.
+const queueingTolerance = time.Millisecond
+
 // GetDegradedDuration returns for how long this replica's disk or link has been far slower than those of
 // a quorum that does not include it, or 0. False claims can degrade only a replica that is that much slower
 // than f+1 correct ones.
@@ -35,4 +38,10 @@ func (t *Table) IsNearAndHealthy(member protocol.MemberID) bool {
 	peer, tolerance := &t.peers[member], t.committee.TickInterval()/4
 	return t.isVoting(peer) && t.clock.Now()-peer.HeardAt < t.committee.StatusInterval*5/4 && peer.Status.Epoch == t.committee.Epoch &&
 		peer.roundTrip.GetMean() <= t.timing.meanRoundTrip*5/4+tolerance
+}
+
+// IsSlowerThanMedian reports whether the statuses of member wait in queues for much longer than those of most voters. The
+// quorum rank cannot show that: while f voters are away, it is the delay of the slowest one.
+func (t *Table) IsSlowerThanMedian(member protocol.MemberID) bool {
+	return t.peers[member].queueingDelay > t.timing.medianQueueingDelay*3/2+queueingTolerance
 }

@@ -21,6 +21,9 @@ const (
 	// Each percent of persistent packet loss adds delayPerLossPercent to a round trip, up to maxLossDelay, the
 	// shortest retransmission timeout of TCP on Linux.
 	delayPerLossPercent, maxLossDelay = 50 * time.Millisecond, 200 * time.Millisecond
+	// A peer's queueing delay is averaged over about queueingSampleCount round trips. Each counts for at most a base timeout
+	// divided by queueingLimitDivisor, so that one pause is soon forgotten.
+	queueingSampleCount, queueingLimitDivisor = 8, 10
 	// MaxWriteDelay bounds the effect of slow disks, or of claims of them.
 	MaxWriteDelay = 3 * time.Second
 	// StallThreshold is the duration of a write from which a replica's status says that it does not vote.
@@ -35,6 +38,8 @@ type link struct {
 	// roundTrip includes lossDelay, and distance does not.
 	roundTrip           Latency
 	distance, lossDelay extremes
+	// queueingDelay is the moving average of the time by which a round trip exceeds the distance.
+	queueingDelay time.Duration
 }
 
 func (l *link) addSample(now, baseTimeout, roundTrip time.Duration, loss protocol.LossRate) {
@@ -42,6 +47,7 @@ func (l *link) addSample(now, baseTimeout, roundTrip time.Duration, loss protoco
 	l.lossDelay.addSample(now, lossMemoryTimeouts*baseTimeout, time.Duration(min(lossPercent*float64(delayPerLossPercent), float64(maxLossDelay))))
 	l.distance.addSample(now, memoryTimeouts*baseTimeout, roundTrip)
 	l.roundTrip.AddSample(min(roundTrip+l.lossDelay.getHighest(), baseTimeout))
+	l.queueingDelay += (min(roundTrip-l.distance.getLowest(), baseTimeout/queueingLimitDivisor) - l.queueingDelay) / queueingSampleCount
 }
 
 // Timing holds the estimates at the quorum rank. Others read them when they check a deadline, so a value stops
@@ -52,8 +58,10 @@ type Timing struct {
 
 	distance, roundTrip, meanRoundTrip time.Duration
 	ownWriteDelay, writeDelay          time.Duration
-	throughput, ownThroughput          throughput
-	ownHeldWeight                      int
+	// medianQueueingDelay is that of the links to the voters.
+	medianQueueingDelay       time.Duration
+	throughput, ownThroughput throughput
+	ownHeldWeight             int
 	// loadShare is the last result of Table.UpdateLoadShare.
 	loadShare float64
 	// linkBacklog is the result of GetLinkBacklog. backloggedAt is the last tick at which it exceeded a tick.
@@ -123,6 +131,11 @@ func (t *Timing) updateEstimates(table *Table, ownWriteDelay time.Duration) {
 		return peer.distance.getLowest(), peer.roundTrip.sampleCount >= minDistanceSampleCount
 	})
 	update(&t.writeDelay, MaxWriteDelay, func(peer *Peer) (time.Duration, bool) { return peer.Status.WriteDelay, table.canVote(peer) })
+	if median, found := table.findRankedValue(t.committee.VoterCount()/2, func(peer *Peer) (time.Duration, bool) {
+		return peer.queueingDelay, table.canVote(peer)
+	}); found {
+		t.medianQueueingDelay = median
+	}
 	t.ownWriteDelay, t.writeDelay = ownWriteDelay, max(t.writeDelay, min(ownWriteDelay, MaxWriteDelay))
 }
 
