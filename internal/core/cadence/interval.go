@@ -17,6 +17,10 @@ const (
 	// certificateLead is the time by which a follower should hold the prepare certificate of a block before the next
 	// proposal arrives.
 	certificateLead = 500 * time.Microsecond
+	// amortizedWeight is the weight of a block beside which its fixed cost no longer matters.
+	amortizedWeight = 1 << 20
+	// maxOverloadIntervalPerVoter bounds the interval of a small cluster, whose blocks are cheap.
+	maxOverloadIntervalPerVoter = 2 * time.Millisecond
 	// smoothingDivisor limits each change of the interval, because clients act on a prediction that is one interval old.
 	smoothingDivisor = 4
 )
@@ -52,7 +56,7 @@ func (i *Interval) ChooseNext(configured time.Duration, originCount int, alignsV
 	if alignsVotes {
 		target = max(target, i.getVotePeriod(shortest))
 	}
-	target = min(target, longest)
+	target = max(min(target, longest), i.getOverloadInterval())
 	i.current = max(i.current+(target-i.current)/smoothingDivisor, shortest, i.timing.GetLoadInterval())
 	return i.current
 }
@@ -69,6 +73,15 @@ func (i *Interval) getQueueingShare() time.Duration {
 		return share * loadedPacingFactor
 	}
 	return share
+}
+
+// getOverloadInterval returns the least interval beside a needed voter that cannot keep up with the fixed cost of each block.
+// It subtracts the distance and not the round trip, because statuses wait in that voter's queue too.
+// See journal/slow-needed-voter.md.
+func (i *Interval) getOverloadInterval() time.Duration {
+	fillTime := i.timing.NetworkTimeout() * amortizedWeight / time.Duration(max(i.timing.GetRecentWeight(), 1))
+	limit := min(fillTime, time.Duration(i.timing.VoterCount())*maxOverloadIntervalPerVoter, i.timing.GetMaxInterval())
+	return min(i.getShare(i.CommitLatency.GetMean()-2*i.timing.Distance()), limit)
 }
 
 // getVotePeriod returns the interval at which a follower's COMMIT falls due with its PREPARE of a later block. The

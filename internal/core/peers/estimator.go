@@ -70,6 +70,9 @@ type Timing struct {
 	fullTicks []time.Duration
 }
 
+// VoterCount returns the number of voters in the newest known epoch.
+func (t *Timing) VoterCount() int { return t.committee.VoterCount() }
+
 // StatusInterval returns the period of heartbeats and retransmission.
 func (t *Timing) StatusInterval() time.Duration { return t.committee.StatusInterval }
 
