@@ -9,6 +9,9 @@ import (
 const (
 	// congestionTimeouts is for how many base timeouts a congestion of this replica's lane or link is remembered.
 	congestionTimeouts = 20
+	// awaitFactor is the multiple of a congestion's duration for which a leader then awaits every lane, within that memory.
+	// One stalled connection thus costs no round trip for long.
+	awaitFactor = 8
 	// duplicateTimeouts bounds, in base timeouts, how long one batch keeps the copies of its requests from being sent.
 	// They stay in the index for as long again, so that a faulty origin cannot prolong that with further batches.
 	// It also bounds hold.duration.
@@ -70,6 +73,7 @@ func (l *Lanes) updateCongestion(isCongested bool) {
 	if !isCongested {
 		return
 	}
+	l.awaitsAllLanesUntil = min(max(l.awaitsAllLanesUntil, now)+awaitFactor*l.timing.TickInterval(), now+congestionTimeouts*l.committee.BaseTimeout)
 	wasIndexing := l.wasCongested()
 	if l.congestedUntil = now + congestionTimeouts*l.committee.BaseTimeout; !wasIndexing {
 		for origin := range l.lanes {

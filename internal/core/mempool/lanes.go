@@ -43,6 +43,8 @@ type Lanes struct {
 	committedWeight float64
 	congestedUntil  time.Duration
 	requestIndex    requestIndex
+	// awaitsAllLanesUntil applies while this replica leads.
+	awaitsAllLanesUntil time.Duration
 }
 
 // receiver is the state in a member's last Inventory, which arrived at statedAt.

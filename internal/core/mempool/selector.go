@@ -15,6 +15,8 @@ const (
 	debtsPerTimeout = 4
 	// awaitTimeouts is the first period, in base timeouts, for which a lane is awaited.
 	awaitTimeouts = 4
+	// reportGapIntervals is the number of status intervals without a report that ends a reportRun.
+	reportGapIntervals = 2
 )
 
 // Selector picks the batches of a leader's blocks in one view.
@@ -24,6 +26,8 @@ type Selector struct {
 	// proposed is the position of each lane after the last proposal; nil until the chain is known.
 	proposed protocol.Lanes
 	lanes    []leaderLane
+	// reportRuns is indexed by voter.
+	reportRuns []reportRun
 	// nextOrigin rotates, so that full blocks serve every lane in turn.
 	nextOrigin int
 	// isLate is set while a deadline leaves no time for voters to fetch a batch.
@@ -38,9 +42,14 @@ type leaderLane struct {
 	usedWeight int
 }
 
+// reportRun is a series of one voter's reports of late batches, in any lanes, with no gap above reportGapIntervals.
+type reportRun struct {
+	firstAt, lastAt time.Duration
+}
+
 // NewSelector returns the selector of a view that this replica leads.
 func NewSelector(held *Availability) *Selector {
-	return &Selector{held: held, lanes: make([]leaderLane, len(held.lanes))}
+	return &Selector{held: held, lanes: make([]leaderLane, len(held.lanes)), reportRuns: make([]reportRun, len(held.lanes))}
 }
 
 // IsSelecting reports whether StartSelecting was called in this view.
@@ -118,15 +127,22 @@ func (s *Selector) isAssumedAvailable(item *Item) bool {
 	return !s.isLate && !s.isAwaited(item.Origin) && !item.isFetched && now-item.receivedAt < 2*timing.StatusInterval()
 }
 
-// HandleLateBatch notes that a voter lacks the proposed batch at location. Once f+1 have within a timeout, or are
-// absent, its origin withholds batches or a link is congested, and the lane is awaited.
+// HandleLateBatch notes that a voter lacks the proposed batch at location. Once f+1 have within a timeout, its origin
+// withholds batches or a link is congested, and the lane is awaited. Absent voters count too if the sender has kept reporting for
+// a timeout. A single stall of a needed voter does not count: to await its acknowledgments would double its delay.
 func (s *Selector) HandleLateBatch(from protocol.MemberID, location protocol.LanePosition) {
 	lane, now, committee := &s.lanes[location.Origin], s.held.runtime.Now(), s.held.committee
 	lane.reportedAt = peers.ExtendList(lane.reportedAt, committee)
 	lane.reportedAt[from] = now
+	run := &s.reportRuns[from]
+	if now-run.lastAt > reportGapIntervals*committee.StatusInterval {
+		run.firstAt = now
+	}
+	run.lastAt = now
+	countsAbsences := now-run.firstAt >= committee.BaseTimeout && s.held.peers.IsQuorumReachable()
 	reporterCount := 0
 	for _, voter := range committee.ListVoters() {
-		isAbsent := voter != s.held.peers.Self() && !s.held.peers.IsReachable(voter) && s.held.peers.IsQuorumReachable()
+		isAbsent := countsAbsences && voter != s.held.peers.Self() && !s.held.peers.IsReachable(voter)
 		if at := lane.reportedAt[voter]; at > 0 && now-at < committee.BaseTimeout || isAbsent {
 			reporterCount++
 		}
@@ -147,5 +163,6 @@ func (s *Selector) ListAwaitedLanes() (origins []protocol.MemberID) {
 }
 
 func (s *Selector) isAwaited(origin protocol.MemberID) bool {
-	return !s.held.tuning.ProposeEagerly || s.held.wasCongested() || s.lanes[origin].awaited.IsActive(s.held.runtime.Now())
+	now := s.held.runtime.Now()
+	return !s.held.tuning.ProposeEagerly || now < s.held.awaitsAllLanesUntil || s.lanes[origin].awaited.IsActive(now)
 }

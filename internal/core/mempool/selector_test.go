@@ -68,16 +68,49 @@ func TestBackloggedLanesShareOneBlockOfPendingCommits(t *testing.T) {
 	}
 }
 
-func TestAbsentVotersCountAsReportsOfALateBatch(t *testing.T) {
-	for absentCount, expectedLanes := range [][]protocol.MemberID{nil, nil, {0}} {
-		lanes := newTestLanes(&manualClock{now: time.Second}, 7)
-		for voter := range protocol.MemberID(7 - absentCount) {
-			lanes.peers.RecordMessage(voter)
+func TestAbsentVotersCountAsReportsOfALateBatchBesideAVoterThatKeepsReporting(t *testing.T) {
+	for name, c := range map[string]struct {
+		absentCount, reportCount int
+		gap                      time.Duration
+		isAwaited                bool
+	}{
+		"nobody is absent":       {absentCount: 0, reportCount: 6, gap: 100 * time.Millisecond},
+		"f-1 are absent":         {absentCount: 1, reportCount: 6, gap: 100 * time.Millisecond},
+		"f are absent":           {absentCount: 2, reportCount: 6, gap: 100 * time.Millisecond, isAwaited: true},
+		"a burst after a stall":  {absentCount: 2, reportCount: 20, gap: time.Millisecond},
+		"less than a timeout":    {absentCount: 2, reportCount: 5, gap: 100 * time.Millisecond},
+		"reports between pauses": {absentCount: 2, reportCount: 20, gap: 250 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clock := &manualClock{now: time.Second}
+			lanes := newTestLanes(clock, 7)
+			selector := NewSelector(NewAvailability(lanes))
+			for range c.reportCount {
+				clock.now += c.gap
+				for voter := range protocol.MemberID(7 - c.absentCount) {
+					lanes.peers.RecordMessage(voter)
+				}
+				lanes.peers.Tick(0, 0)
+				selector.HandleLateBatch(2, protocol.LanePosition{})
+			}
+			require.Equal(t, slices.Equal(selector.ListAwaitedLanes(), []protocol.MemberID{0}), c.isAwaited)
+		})
+	}
+}
+
+func TestLeaderAwaitsEveryLaneForAMultipleOfItsCongestion(t *testing.T) {
+	for congestionTime, expected := range map[time.Duration]time.Duration{100 * time.Millisecond: 700 * time.Millisecond, time.Minute: 10 * time.Second} {
+		clock := &manualClock{now: time.Second}
+		lanes := newTestLanes(clock, 7)
+		selector, tick := NewSelector(NewAvailability(lanes)), lanes.timing.TickInterval()
+		for range congestionTime / tick {
+			lanes.updateCongestion(true)
+			clock.now += tick
 		}
-		lanes.peers.Tick(0, 0)
-		selector := NewSelector(NewAvailability(lanes))
-		selector.HandleLateBatch(2, protocol.LanePosition{})
-		require.Equal(t, slices.Equal(selector.ListAwaitedLanes(), expectedLanes), true)
+		clock.now += expected - 2*tick
+		require.Equal(t, len(selector.ListAwaitedLanes()), 7)
+		clock.now += 2 * tick
+		require.Equal(t, len(selector.ListAwaitedLanes()), 0)
 	}
 }
 

@@ -154,15 +154,22 @@ func TestEachBlockCostsAboutOneWriteToEachPeerAndOneRequestOfEachMember(t *testi
 	load := paymentLoad{size: 31, rate: 40_000, hop: 10 * time.Millisecond, sync: Latency{3 * time.Millisecond, 4 * time.Millisecond}, duration: time.Second}
 	costs := measurePayments(t, load)
 	perPeerAndBlock := costs.blockRate * float64(load.size-1)
-	for name, test := range map[string]struct{ actual, limit float64 }{
+	requireLimits(t, map[string]limitedValue{
 		"writes with votes":      {costs.voteWriteRate / perPeerAndBlock, 1.3},
 		"writes":                 {costs.writeRate / perPeerAndBlock, 1.9},
 		"signed requests":        {costs.requestRate / perPeerAndBlock, 1.3},
 		"hops in the median":     {float64(costs.p50) / float64(load.hop), 7},
 		"hops in the slowest 1%": {float64(costs.p99) / float64(load.hop), 8.5},
-	} {
-		if test.actual > test.limit {
-			t.Errorf("%s: %.2f, expected at most %.2f", name, test.actual, test.limit)
+	})
+}
+
+type limitedValue struct{ actual, limit float64 }
+
+func requireLimits(t *testing.T, values map[string]limitedValue) {
+	t.Helper()
+	for name, value := range values {
+		if value.actual > value.limit || math.IsNaN(value.actual) {
+			t.Errorf("%s: %.2f, expected at most %.2f", name, value.actual, value.limit)
 		}
 	}
 }

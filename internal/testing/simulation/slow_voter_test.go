@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +65,34 @@ func (v slowVoters) newLoad(duration time.Duration) paymentLoad {
 		runPaymentLoad(s, rampUp)
 	}
 	return load
+}
+
+func TestSaturatedNeededVoterGetsFewerBlocksAndNoBatchesToRelay(t *testing.T) {
+	t.Parallel()
+	voters := slowVoters{size: 31, downCount: 10, slowCount: 2, slow: saturatedMachine}
+	load := voters.newLoad(2 * time.Second)
+	applyFaults := load.applyFaults
+	var simulation *Simulation
+	var relayRequests *Filter
+	load.applyFaults = func(s *Simulation) {
+		applyFaults(s)
+		s.RunFor(baseTimeout)
+		simulation, relayRequests = s, s.Record(MatchKinds(protocol.KindRelayRequest).SentTo(s.ListReplicas(s.GetLeader())...))
+	}
+	costs := measurePayments(t, load)
+	slowRelayCount := 0
+	for _, envelope := range relayRequests.Matched {
+		if slices.Contains(voters.listSlowVoters(), envelope.Message.(*protocol.RelayRequest).Relay) {
+			slowRelayCount++
+		}
+	}
+	requireLimits(t, map[string]limitedValue{
+		"blocks per second":                  {costs.blockRate, 38},
+		"share of the slow voters' relaying": {float64(slowRelayCount) / float64(len(relayRequests.Matched)), 0.01},
+		"awaited lanes":                      {float64(countMarks(simulation, "lane_awaits_acknowledgments")), 0},
+		"hops in the median":                 {float64(costs.p50) / float64(load.hop), 20},
+		"hops in the slowest 1%":             {float64(costs.p99) / float64(load.hop), 30},
+	})
 }
 
 var slowVoterCases = []struct {
