@@ -79,6 +79,9 @@ func (i *Interval) getQueueingShare() time.Duration {
 // It subtracts the distance and not the round trip, because statuses wait in that voter's queue too.
 // See journal/slow-needed-voter.md.
 func (i *Interval) getOverloadInterval() time.Duration {
+	if i.timing.Distance() == 0 {
+		return 0 // An unknown distance would count as a queue.
+	}
 	fillTime := i.timing.NetworkTimeout() * amortizedWeight / time.Duration(max(i.timing.GetRecentWeight(), 1))
 	limit := min(fillTime, time.Duration(i.timing.VoterCount())*maxOverloadIntervalPerVoter, i.timing.GetMaxInterval())
 	return min(i.getShare(i.CommitLatency.GetMean()-2*i.timing.Distance()), limit)
