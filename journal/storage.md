@@ -42,7 +42,7 @@ times from the due time and so reads higher than the table above:
 | 1 MiB | 2.85, 2.99, 2.97 | 6.9, 8.2, 5.8 |
 
 At most 0.5 ms, for twice the bytes and a maximum that was worse in every run. The default is plain
-`fallocate`. On a journaling file system extent conversion costs more, and the hybrid is worth measuring again.
+`fallocate`. On a journaling file system extent conversion costs more, and [a later hybrid](log-sync-cost.md) halved the sync there.
 
 ## Starting a segment
 

@@ -17,6 +17,17 @@ func (f diskFile) WriteBack(offset, length int64) error {
 	})
 }
 
+// WriteZeros implements prewritableFile. Without its flags to wait, sync_file_range consumes no error of the file.
+func (f diskFile) WriteZeros(offset, length int64) {
+	if _, err := f.WriteAt(prewrittenZeros[:length], offset); err == nil {
+		_ = f.runSystemCall("sync_file_range", func(descriptor int) error {
+			return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+		})
+	}
+}
+
+var prewrittenZeros [prewriteSize]byte
+
 func (f diskFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
 
 func (f diskFile) EvictCache() error {

@@ -110,6 +110,7 @@ type segmentWriter struct {
 	checksumDiskBlock int
 	// lastHeader is that of the latest record, and checkedHeader what lastHeader was at the previous checkPath.
 	lastHeader, checkedHeader writtenHeader
+	prewriter                 prewriter
 }
 
 // writtenHeader is a copy of headerSize bytes of a segment.
@@ -181,6 +182,7 @@ func (w *segmentWriter) writeRecords(id label, buffer []byte, sealed []record) (
 		w.lastHeader = writtenHeader{w.endOffset + start, [headerSize]byte(buffer[start:])}
 		start += int(next.size)
 	}
+	w.prewriter.waitForRange(w.endOffset + len(buffer))
 	_, err := w.file.WriteAt(buffer, int64(w.endOffset))
 	w.endOffset += len(buffer)
 	return sealed, err
@@ -193,6 +195,12 @@ func (w *segmentWriter) syncRecords() error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
+	w.prewriteAfterSync(w.endOffset - w.syncedOffset)
 	w.syncedOffset = w.endOffset
 	return nil
+}
+
+func (w *segmentWriter) closeFile() error {
+	w.prewriter.running.Wait()
+	return w.file.Close()
 }

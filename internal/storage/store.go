@@ -101,7 +101,7 @@ func Format(fileSystem FileSystem, identity Identity, flagRegisters ...Register)
 	if err := store.startSegment(0); err != nil {
 		return err
 	}
-	return errors.Join(store.segment.file.Close(), fileSystem.SyncDirectory("."))
+	return errors.Join(store.segment.closeFile(), fileSystem.SyncDirectory("."))
 }
 
 func lockDirectory(fileSystem FileSystem) (io.Closer, error) {
@@ -194,7 +194,7 @@ func (s *Store) Close() error {
 func (s *Store) releaseFiles() error {
 	var err error
 	if s.segment != nil {
-		err = s.segment.file.Close()
+		err = s.segment.closeFile()
 	}
 	if s.snapshots != nil {
 		err = errors.Join(err, s.snapshots.closeFiles())

@@ -176,7 +176,7 @@ func (s *Store) startSegment(requiredSize int) error {
 		}
 		previous := s.segment
 		s.segment = nil
-		if err := previous.file.Close(); err != nil {
+		if err := previous.closeFile(); err != nil {
 			return err
 		}
 	}
