@@ -52,10 +52,11 @@ func (s *gatewaySender) newConnection() *gatewayConnection {
 	return &gatewayConnection{endpoint: s.client.GetEndpoint(), fencingToken: &s.fencingToken}
 }
 
-// addConnectedWorker sends one request, because a gateway soon closes a connection that has had none.
+// addConnectedWorker sends one request, because a gateway soon closes a connection that has had none. The status
+// needs no commit, which would limit a pool to under 1,000 new connections a second.
 func (s *gatewaySender) addConnectedWorker() error {
 	connection := s.newConnection()
-	connection.setRequest("/readyz", nil)
+	connection.setRequest("/v1/status", nil)
 	connection.request.Header.SetMethod(http.MethodGet)
 	_, err := connection.postRequest(s.ctx)
 	if _, hasResponded := errors.AsType[*api.Error](err); err != nil && !hasResponded {
