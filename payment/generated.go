@@ -72,8 +72,13 @@ func (g AccountGenerator) GenerateIDs(ids []PaddedAccountID, firstIndex int) {
 	for ; len(ids) > 0 && g.IsTrialAccount(firstIndex); ids, firstIndex = ids[1:], firstIndex+1 {
 		ids[0].Size = byte(len(AppendGeneratedID(ids[0].Text[:0], firstIndex)))
 	}
-	for offset := range ids {
-		ids[offset].Size = byte(g.writeRealisticID(&ids[offset].Text, firstIndex+offset))
+	for first := range min(len(ids), g.MemberCount) {
+		// The factor has no divisor in common with 10 or 26, so 10,000 members have distinct codes.
+		bankCode := 37_040_044 + 48_271_393*uint64(GetGeneratedOwner(firstIndex+first, g.MemberCount))
+		bankCodes := [...]uint64{numericBankCode: formatReversedDigits(bankCode), alphabeticBankCode: formatReversedLetters(bankCode)}
+		for offset := first; offset < len(ids); offset += g.MemberCount {
+			ids[offset].Size = byte(writeRealisticID(&ids[offset].Text, firstIndex+offset, &bankCodes))
+		}
 	}
 	for offset := range ids {
 		id := &ids[offset].Text
@@ -83,16 +88,13 @@ func (g AccountGenerator) GenerateIDs(ids []PaddedAccountID, firstIndex int) {
 }
 
 // writeRealisticID writes the ID of the account at index with the check digits 00, and returns its size.
-func (g AccountGenerator) writeRealisticID(id *[MaxAccountIDSize]byte, index int) int {
-	// The factor has no divisor in common with 10 or 26, so 10,000 members have distinct codes.
-	bankCode := 37_040_044 + 48_271_393*uint64(GetGeneratedOwner(index, g.MemberCount))
+func writeRealisticID(id *[MaxAccountIDSize]byte, index int, bankCodes *[2]uint64) int {
 	random, serial := rand.NewPCG(uint64(index), 1).Uint64(), uint64(index)*serialFactor%serialModulus
 	template := &ibanTemplates[random>>56%uint64(len(ibanTemplates))]
 	// Each part is written at its largest size, and the next part overwrites its excess, since a branch on the template would be mispredicted.
 	order := binary.LittleEndian
 	id[0], id[1], id[2], id[3], id[bbanOffset] = template.country[0], template.country[1], '0', '0', 'A'+byte(random%26)
 	size := bbanOffset + int(template.letterCount)
-	bankCodes := [...]uint64{numericBankCode: formatReversedDigits(bankCode), alphabeticBankCode: formatReversedLetters(bankCode)}
 	order.PutUint64(id[size:], bankCodes[template.bankCodeKind])
 	size += int(template.bankCodeSize)
 	random = [...]uint64{random, random / 26}[template.letterCount]

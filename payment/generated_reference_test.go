@@ -1,6 +1,7 @@
 package payment
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -35,6 +36,11 @@ func generateReferenceID(index, memberCount int) string {
 func TestRealisticIDsEqualTheirDefinition(t *testing.T) {
 	for _, memberCount := range []int{1, 4, 31, MaxMemberCount} {
 		generator := AccountGenerator{MemberCount: memberCount, IsRealistic: true}
+		ids := make([]PaddedAccountID, 200)
+		generator.GenerateIDs(ids, TrialAccountCount-3)
+		for offset, id := range ids {
+			require.Equal(t, string(bytes.TrimRight(id.Text[:], "\x00")), string(generator.AppendID(nil, TrialAccountCount-3+offset)))
+		}
 		for index := TrialAccountCount; index < 1<<40; index += 1 + index/5000 {
 			require.Equal(t, string(generator.AppendID(nil, index)), generateReferenceID(index, memberCount))
 		}

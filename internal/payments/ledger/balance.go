@@ -111,6 +111,9 @@ func (page *balancePage) loadChunk(chunk []byte) {
 func (page *balancePage) listDifferences(chunk []byte) (offsets []uint16) {
 	for first := 0; first < page.balanceCount; first += balancesPerLine {
 		line := &page.lines[first/balancesPerLine]
+		if rest := chunk[first*balanceSize:]; len(rest) >= len(line.balances) && line.balances == [len(line.balances)]byte(rest) {
+			continue
+		}
 		var differences uint8
 		for index := range min(balancesPerLine, page.balanceCount-first) {
 			// A branch for each balance would be unpredictable.

@@ -99,7 +99,7 @@ func (chunks fileSource) AppendChunk(buffer []byte, chunkIndex int) ([]byte, err
 }
 
 // generatedGroupSize IDs are generated at once. It divides recordsPerPage.
-const generatedGroupSize = 128
+const generatedGroupSize = 512
 
 // generatedSource is an application.Source that computes the generated accounts.
 type generatedSource struct{ Config }
