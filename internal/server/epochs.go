@@ -29,7 +29,9 @@ func getMonitorWindow(epochs *protocol.Epochs) time.Duration {
 
 // HandleEpochs implements transport.Handler.
 func (s *server) HandleEpochs(epochs *protocol.Epochs) {
-	s.loop.runEvent(func() { s.node.Load().HandleEpochs(epochs) })
+	if s.waitForNode() {
+		s.loop.runEvent(func() { s.node.Load().HandleEpochs(epochs) })
+	}
 }
 
 // getMemberEntry returns the current name and addresses of member.

@@ -11,8 +11,19 @@ import (
 // budgetPollInterval is how often a throttled origin's budget is checked, since a commit may restore it.
 const budgetPollInterval = 50 * time.Millisecond
 
+// waitForNode blocks during disk recovery, and reports whether that has succeeded.
+func (s *server) waitForNode() bool {
+	if s.node.Load() == nil {
+		<-s.recoveryEnded
+	}
+	return s.node.Load() != nil
+}
+
 // HandleFrame implements transport.Handler. Decoding and hashing happen outside the loop.
 func (s *server) HandleFrame(from protocol.MemberID, class protocol.Class, payload []byte) (transport.Work, error) {
+	if !s.waitForNode() {
+		return transport.Work{}, nil
+	}
 	meter := &s.workMeters[from]
 	isFromLeader, err := s.deliverFrame(meter, from, class, payload)
 	work := meter.takeWork()
@@ -82,10 +93,14 @@ func decodeFrame(class protocol.Class, payload []byte) (protocol.Epoch, protocol
 
 // HandlePeerConnected implements transport.Handler.
 func (s *server) HandlePeerConnected(id protocol.MemberID) {
-	s.loop.runEvent(func() { s.node.Load().HandlePeerConnected(id) })
+	if s.waitForNode() {
+		s.loop.runEvent(func() { s.node.Load().HandlePeerConnected(id) })
+	}
 }
 
 // HandlePeerDown implements transport.Handler.
 func (s *server) HandlePeerDown(id protocol.MemberID) {
-	s.loop.runEvent(func() { s.node.Load().HandlePeerDown(id) })
+	if s.waitForNode() {
+		s.loop.runEvent(func() { s.node.Load().HandlePeerDown(id) })
+	}
 }

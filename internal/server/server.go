@@ -72,11 +72,13 @@ type server struct {
 	transport *transport.Transport
 	frontend  *frontend.Frontend
 	// node is nil until disk recovery has finished. Its methods are called only on the loop.
-	node        atomic.Pointer[node.Node]
-	interceptor Interceptor
-	counters    *counters
-	queries     *queryserver.Handler
-	archive     replicaArchive
+	node atomic.Pointer[node.Node]
+	// recoveryEnded is closed once node is set, or never will be.
+	recoveryEnded chan struct{}
+	interceptor   Interceptor
+	counters      *counters
+	queries       *queryserver.Handler
+	archive       replicaArchive
 	// wasQuarantined holds the node's verdict at each peer's last frame. It spares a correct peer a second
 	// entry into the loop, and the replica the decoding of a faulty peer's frames.
 	wasQuarantined [protocol.MaxReplicas]atomic.Bool
@@ -150,7 +152,7 @@ func newServer(directory *config.Directory, options Options) (*server, error) {
 	if options.Health == nil {
 		options.Health = health.NewRegistry(options.Logger)
 	}
-	s := &server{Options: options, directory: directory, failures: make(chan error, 1), counters: newCounters()}
+	s := &server{Options: options, directory: directory, failures: make(chan error, 1), recoveryEnded: make(chan struct{}), counters: newCounters()}
 	s.keys = newKeyring(directory, key, s.Health)
 	s.identity = protocol.Identity{
 		Committee: directory.Cluster.ToProtocol(),
@@ -219,8 +221,15 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	}
 
 	s.Logger.Info("replica starting", "fingerprint", s.identity.Committee.ClusterID, "replica_count", s.identity.Committee.MemberCount(), "admin_address", addresses.Admin)
-	s.loop.runEvent(func() { err = s.startNode(fileSystem) })
+	// The handshakes overlap disk recovery. Peers count this replica as unreachable until its node sends a message.
+	peerListener, err := openServiceListener(serving, "peer", addresses.Peer)
 	if err != nil {
+		return err
+	}
+	s.loop.runEvent(func() { s.enterEpoch(s.epochs.Load()) })
+	group.Go(func() { s.transport.Run(serving, peerListener) })
+	s.loop.runEvent(func() { err = s.startNode(fileSystem) })
+	if close(s.recoveryEnded); err != nil {
 		return err
 	}
 	group.Go(func() { s.watchStoreFiles(serving) })
@@ -231,12 +240,7 @@ func (s *server) serve(ctx context.Context, fileSystem storage.FileSystem) error
 	group.Go(func() {
 		s.directory.KeepEpochsSaved(serving, s.epochs.Load, s.Health.Register("epochs_unsaved", health.Warning, 0).Report)
 	})
-	// These ports stay closed during disk recovery, so that peers and clients turn elsewhere at once.
-	peerListener, err := openServiceListener(serving, "peer", addresses.Peer)
-	if err != nil {
-		return err
-	}
-	group.Go(func() { s.transport.Run(serving, peerListener) })
+	// This port stays closed during disk recovery, so that clients turn elsewhere at once.
 	clientListener, err := openServiceListener(serving, "client", addresses.Client)
 	if err != nil {
 		return err
