@@ -32,6 +32,14 @@ and the error names the block. Going ahead without it was rejected, because that
 The range doubles up to 128 blocks while each link points just below it, and is one block otherwise. The outcome of a reservation comes from the predecessor's own outcome record, which is in the same chain.
 Beside replicas of v0.5.0, which lack the query, payments go ahead as before, and the gateway asks again each minute.
 
+A lost disk, or a key rotation while the gateway is stopped, needs the blocks again. These ways around that were examined on paper.
+
+| Option | Why not |
+|---|---|
+| A further part of the checkpoint | Its manifest has exactly two parts, and the ledger holds one hash for each member. A standby of v0.5.0 would take a longer manifest for damage, could not restore its outbox, and would publish over it |
+| Trust an index that the previous key has signed | A leak may be the reason for the rotation, and an index that omits a payment pays it twice |
+| Prove the index against the ledger's digest of the predecessor's undated records | This would work after a rotation. It needs a query for another member's digest, and an index that keeps every record in order, which is the second outbox |
+
 ## Which payments are the same
 
 An ID alone refuses another firm's ordinary payments, and equal content alone pays a resend whose date or reference has changed. The rule in between refuses the same UETR, or

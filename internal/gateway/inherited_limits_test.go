@@ -1,11 +1,19 @@
 package gateway
 
 import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
 	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
 	"mirova.example/viewsync/application"
+	"mirova.example/viewsync/internal/gateway/checkpoint"
+	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/knownbug"
@@ -90,4 +98,61 @@ func TestNewGatewayRefusesTheCursorOfAPredecessorBeforeTheMotion(t *testing.T) {
 	successor.addPredecessor(cluster.chain.GetLastSequence())
 	successor.requireError(http.MethodGet, path, nil, http.StatusBadRequest, api.CodeInvalidCursor, "former member 0")
 	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusBadRequest) })
+}
+
+func TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.enableCheckpoints(2)
+	old := newPayment("old", "1")
+	sequence := cluster.startPayer().requireSettled(old).Sequence
+	cluster.advanceDays(windowDays + 1)
+	successor := cluster.startSuccessor()
+	successor.requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
+	successor.waitForCheckpoint(checkpoint.PartOutbox, 1)
+	successor.stop()
+
+	// A restart with the disk needs no old block.
+	cluster.missingSequence.Store(uint64(sequence))
+	successor = cluster.startSuccessor()
+	successor.requireOutcomes("repeated", old)
+	successor.stop()
+
+	require.NoError(t, os.RemoveAll(cluster.directories[2].GetGatewayPath()))
+	successor = cluster.startSuccessor()
+	err := successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=3000", old, new(api.Outcome))
+	cluster.missingSequence.Store(0)
+	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Sequence, sequence)
+	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.NoError(t, err) })
+}
+
+func TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	sequence := cluster.startPayer().requireSettled(newPayment("old", "1")).Sequence
+	cluster.advanceDays(windowDays + 1)
+	read := payment.AppendResult(nil, payment.Result{LastSequence: uint64(cluster.chain.GetLastSequence())})
+	config := cluster.startGateway(2).gateway.incoming.Config
+	config.Directory = filepath.Join(t.TempDir(), "incoming")
+	findWithKey := func(seed byte, timeout time.Duration) error {
+		config.GetKey = func() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize)) }
+		predecessors := incomingindex.NewPredecessors(config)
+		require.NoError(t, predecessors.AddResult(read))
+		indexes := predecessors.ListUnexpired(0)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() { predecessors.Run(ctx, func(error) {}) })
+		entries, err := indexes[len(indexes)-1].FindSent(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: "old"}}, 0)
+		if err == nil {
+			require.Equal(t, entries[0].Sequence, sequence)
+		}
+		return err
+	}
+	require.NoError(t, findWithKey(1, time.Minute))
+	cluster.missingSequence.Store(uint64(sequence))
+	require.NoError(t, findWithKey(1, time.Minute))
+	err := findWithKey(2, 3*time.Second)
+	cluster.missingSequence.Store(0)
+	require.NoError(t, findWithKey(2, time.Minute))
+	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.NoError(t, err) })
 }

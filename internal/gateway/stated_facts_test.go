@@ -251,24 +251,25 @@ func TestStatusRequestAboutARefusedMessageDoesNotGetTheOutcomeOfAnother(t *testi
 	}
 }
 
+func formatMessageWithUETR(messageID, transactionID, uetr string) string {
+	transaction := strings.Replace(formatTransaction(transactionID, ""), "</PmtId>", formatElement(uetr, "UETR")+"</PmtId>", 1)
+	return strings.Replace(formatTransferMessage(transaction), "<MsgId>m<", "<MsgId>"+messageID+"<", 1)
+}
+
 func TestStatusRequestTellsARefusedTransactionFromTheSavedOneByEachIdentifier(t *testing.T) {
-	formatMessage := func(messageID, transactionID, uetr string) string {
-		transaction := strings.Replace(formatTransaction(transactionID, ""), "</PmtId>", formatElement(uetr, "UETR")+"</PmtId>", 1)
-		return strings.Replace(formatTransferMessage(transaction), "<MsgId>m<", "<MsgId>"+messageID+"<", 1)
-	}
 	payer, uetrElement := newScriptedCluster(t).startPayer(), formatElement(isoUETR, "OrgnlUETR")
-	payer.requireReport("", formatMessage("first", "tx", isoUETR), "tx ACSC")
+	payer.requireReport("", formatMessageWithUETR("first", "tx", isoUETR), "tx ACSC")
 
 	// The bank reuses its MsgId and TxId for a payment with another UETR.
-	payer.requireReport("", formatMessage("first", "tx", getUETR(1)), "tx PDNG AM05 duplicate_id")
+	payer.requireReport("", formatMessageWithUETR("first", "tx", getUETR(1)), "tx PDNG AM05 duplicate_id")
 	payer.requireReport("", formatStatusRequestOf("first", transactionElement, transactionElement+uetrElement, uetrElement), "tx PDNG NARR mismatch, tx ACSC, tx ACSC")
 
 	// Another message reuses only the UETR, in upper case.
-	payer.requireReport("", formatMessage("second", "other", strings.ToUpper(isoUETR)), "other PDNG AM05 duplicate_id UETR")
+	payer.requireReport("", formatMessageWithUETR("second", "other", strings.ToUpper(isoUETR)), "other PDNG AM05 duplicate_id UETR")
 	payer.requireReport("", formatStatusRequestOf("second", transactionElement+uetrElement, uetrElement), "tx ACSC, PDNG NARR mismatch")
 
 	// A third one reuses both for another amount.
-	payer.requireReport("", strings.Replace(formatMessage("third", "tx", isoUETR), "1.00", "2.00", 1), "tx PDNG AM05 duplicate_id")
+	payer.requireReport("", strings.Replace(formatMessageWithUETR("third", "tx", isoUETR), "1.00", "2.00", 1), "tx PDNG AM05 duplicate_id")
 	payer.requireReport("", formatStatusRequestOf("third", transactionElement+uetrElement), "tx PDNG NARR mismatch")
 }
 

@@ -24,3 +24,7 @@
   The gateway now probes the oldest of those blocks, reports `gateway_recovery_history_offline`, and so fails that command (`TestStatusNamesAnOfflineBlockWithAnUndatedPaymentOfAPredecessor`). The wait itself remains.
   On five real replicas with business days of 3 s, all 600 resends of a removed voter's payments settled again before the fix, and none after it, also after a restart. Building the index and repeating them took 1.4 s.
   Tests: `internal/gateway/inherited_undated_test.go`.
+- **Open: the index of undated payments needs its blocks again after a lost disk, and after a key rotation while the gateway is stopped.** An independent check suspected the second, and four real replicas showed it:
+  undated payments got 504 and fenced lookups 503 until the files were back, and the resend then got its first outcome. A gateway that ran during the rotation kept its index, also after a kill 20 s later.
+  [The design](../successor-ids.md#undated-payments) says why neither has a small fix. Expected failures: `TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline` and
+  `TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed`.

@@ -47,7 +47,18 @@ Test: `TestStatusRequestAboutARefusedMessageDoesNotGetTheOutcomeOfAnother`.
 
 An independent check of that fix found two faults on real processes, because the record covered only the ID. After a bank had reused a `MsgId` and a `TxId`, a request with the settled payment's own UETR got `PDNG` for ever.
 And a request that named a refused message by a reused UETR alone still got `ACSC`. The ID and the UETR now have a record each, and a request gets `PDNG` if each identifier that it states has one.
-Test: `TestStatusRequestTellsARefusedTransactionFromTheSavedOneByEachIdentifier`. A conflict with the payment of a former owner of the accounts is not recorded, so a request with that UETR still gets that payment's outcome.
+Test: `TestStatusRequestTellsARefusedTransactionFromTheSavedOneByEachIdentifier`.
+
+The same check saw a third on real processes. At a successor, a message that reused its predecessor's UETR got `duplicate_id`, and a request about it `ACSC`. Conflicts were recorded only against the member's
+own outbox, and only the path for its own payments probed them. `listHolders` now names every holder, and `reportEntry` alone decides whether a request means a payment, whoever sent it.
+
+- The record of a conflict with a predecessor depends on the identifier and not on the instruction, so it can be written while the predecessor's index is incomplete. Waiting for that index
+  would have withheld the report of a whole dated message for as long as a block is offline. Such a record is undated, so a rebuild of the outbox needs its block.
+- The new test also showed that the successor's own payment with the same `TxId` and no UETR hid the predecessor's payment with the stated UETR, which then got `PDNG`. The UETR now comes first for both.
+- A pacs.004 had no such fault. A request about a predecessor's return gets `former owner`, and a conflict among the member's own returns was recorded already.
+- A message that gets `unreadable_envelope` is not recorded. It equals the saved payment in every public field, and is usually its resend, whose requests a record would leave at `PDNG` for ever.
+
+Tests: `internal/gateway/inherited_messages_test.go`.
 
 **It has reached none.** That stays open. The request then has the same bytes, and the cluster the same state, as if the saved payment had come in the named message, unless that payment stored its `MsgId`. These places were examined.
 

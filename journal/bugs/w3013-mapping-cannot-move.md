@@ -36,6 +36,7 @@ gateways of v0.5.0 make to another member's individual account. Tests: `TestOnly
 A payment that is reserved before a move and accepted after it has a position after the move, and a list of such payments could take 65,536 entries for each move. So the acceptance and the return use one rule,
 `findReceivingAccount`: the code's account at that position or, if that is another member's, the payee's last one before it. The first fix lacked the second half, so after a change of the code's owner the return was `not_authorized`.
 The acceptance also keeps that former mapping for its own window, since a close may lie between the two. Test: `TestPaymentThatWasAcceptedAfterItsCodeChangedOwnerCanBeReturned`.
+On four real replicas, an acceptance whose payee had closed that last account gave both sides `account_closed` and refunded the payer, with or without a change of the code's owner. Closing the first account changed nothing.
 
 ## What remains
 

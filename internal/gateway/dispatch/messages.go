@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/payment"
@@ -18,42 +19,93 @@ type MessageConflict struct {
 	Subject   payment.Subject
 }
 
-// getConflictSubject depends on the signed form of holder, so it says nothing about a later payment with the same ID.
-func getConflictSubject(messageID string, kind payment.SubjectKind, holder *outgoingindex.Record) payment.Subject {
+// Holder is the payment that has used up an ID or UETR.
+type Holder struct {
+	Record *outgoingindex.Record
+	// IsInherited means that a former owner of the member's accounts has sent it.
+	IsInherited bool
+}
+
+// getRecordSubject returns the subject of the record of the conflict with holder. For the member's own payment it depends on the
+// signed form, so it says nothing about a later one with the same identifier. A predecessor sends no later one, so Record may then be nil.
+func (c MessageConflict) getRecordSubject(holder Holder) payment.Subject {
+	var identity []byte
+	if holder.IsInherited {
+		identity = []byte("inherited " + payment.CleanPaymentID(c.Subject.Text))
+	} else {
+		identity = holder.Record.Instruction
+	}
 	// The text must be a valid payment ID.
 	const digestSize = 16
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d%q%s", kind, messageID, holder.Instruction))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d%q%s", c.Subject.Kind, c.MessageID, identity))
 	return payment.Subject{Kind: payment.SubjectPaymentID, Text: fmt.Sprintf("msg-%x", digest[:digestSize])}
 }
 
-// RecordMessageConflicts commits a record for each of conflicts whose Subject is held. It is kept for as long as that holder.
+// listHolders returns, for each subject, the payments of the member and of its predecessors that have it. It waits for no
+// predecessor's index: one that is incomplete may hold any subject, and gives a Holder without a Record.
+func (t *Term) listHolders(ctx context.Context, subjects []payment.Subject) ([][]Holder, error) {
+	_, records, err := t.readSubjects(ctx, subjects)
+	if err != nil {
+		return nil, err
+	}
+	holders := make([][]Holder, len(subjects))
+	for offset, record := range records {
+		if record != nil {
+			holders[offset] = append(holders[offset], Holder{Record: record})
+		}
+	}
+	cutoff := t.GetCutoff()
+	for _, index := range t.config.Predecessors.ListUnexpired(cutoff) {
+		if !index.IsComplete() {
+			for offset := range holders {
+				holders[offset] = append(holders[offset], Holder{IsInherited: true})
+			}
+			continue
+		}
+		entries, err := index.FindSent(ctx, subjects, cutoff)
+		if err != nil {
+			return nil, err
+		}
+		for offset, entry := range entries {
+			if entry != nil {
+				holders[offset] = append(holders[offset], Holder{Record: NewRecord(entry), IsInherited: true})
+			}
+		}
+	}
+	return holders, nil
+}
+
+// RecordMessageConflicts commits a record for each holder of the Subject of each of conflicts. It is kept for as long as that holder.
 func (t *Term) RecordMessageConflicts(ctx context.Context, conflicts []MessageConflict) error {
 	subjects := make([]payment.Subject, len(conflicts))
 	for index, conflict := range conflicts {
 		subjects[index] = conflict.Subject
 	}
-	_, holders, err := t.readSubjects(ctx, subjects)
+	holders, err := t.listHolders(ctx, subjects)
 	if err != nil {
 		return err
 	}
 	var refusals []payment.Refusal
-	for index, holder := range holders {
-		if holder == nil {
-			continue
+	for index, conflict := range conflicts {
+		first := len(refusals)
+		for _, holder := range holders[index] {
+			refusal := payment.Refusal{Subject: conflict.getRecordSubject(holder)}
+			if holder.Record != nil && GetPartition(holder.Record) != 0 {
+				refusal.Date = payment.CurrentDay
+			}
+			// Both indexes of a predecessor may have the payment.
+			if !slices.Contains(refusals[first:], refusal) {
+				refusals = append(refusals, refusal)
+			}
 		}
-		refusal := payment.Refusal{Subject: getConflictSubject(conflicts[index].MessageID, subjects[index].Kind, holder)}
-		if GetPartition(holder) != 0 {
-			refusal.Date = payment.CurrentDay
-		}
-		refusals = append(refusals, refusal)
 	}
 	return t.orderRecords(ctx, refusals)
 }
 
-// HasMessageConflict reports whether the message with messageID had another transaction with the identifier of holder, for each of kinds.
-func (t *Term) HasMessageConflict(ctx context.Context, messageID string, kinds []payment.SubjectKind, holder *outgoingindex.Record) (bool, error) {
-	for _, kind := range kinds {
-		row := &Row{subjects: []payment.Subject{getConflictSubject(messageID, kind, holder)}}
+// HasMessageConflict reports whether the message with messageID had another transaction with each of subjects, which are those of holder.
+func (t *Term) HasMessageConflict(ctx context.Context, messageID string, subjects []payment.Subject, holder Holder) (bool, error) {
+	for _, subject := range subjects {
+		row := &Row{subjects: []payment.Subject{MessageConflict{MessageID: messageID, Subject: subject}.getRecordSubject(holder)}}
 		histories, err := t.config.Reads.readHistoriesWithContext(ctx, t.config.Outbox, []*Row{row})
 		if err != nil || histories[0].latestRefusal == 0 {
 			return false, t.handleReadError(err)

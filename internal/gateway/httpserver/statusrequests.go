@@ -73,7 +73,7 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 			err = s.reportInheritedStatus(ctx, x.route.Term, request, &status)
 		}
 	default:
-		err = s.reportOwnRecord(ctx, x.route.Term, request, matches.Records[0], &status)
+		err = s.reportEntry(ctx, x.route.Term, request, s.newOwnEntry(matches.Records[0]), dispatch.Holder{Record: matches.Records[0]}, &status)
 	}
 	return status, err
 }
@@ -116,44 +116,33 @@ func (t *transactionStatus) listConflicts(paymentID string) []dispatch.MessageCo
 	return conflicts
 }
 
-// listStatedKinds returns the kinds of the unique identifiers by which stated names the payment of record.
-func listStatedKinds(stated *payment.Selector, record *outgoingindex.Record) []payment.SubjectKind {
-	switch transfer := dispatch.DecodeTransfer(record); {
-	case stated.UETR == "" || transfer.UETR == "":
-		return []payment.SubjectKind{payment.SubjectPaymentID}
-	case stated.TransactionID != transfer.ID:
-		return []payment.SubjectKind{payment.SubjectUETR}
+// listStatedSubjects returns the unique identifiers by which stated names saved.
+func listStatedSubjects(stated *payment.Selector, saved *iso20022.SavedPayment) []payment.Subject {
+	id, uetr := payment.Subject{Kind: payment.SubjectPaymentID, Text: saved.ID}, payment.Subject{Kind: payment.SubjectUETR, Text: saved.UETR}
+	switch {
+	case stated.UETR == "" || saved.UETR == "":
+		return []payment.Subject{id}
+	case stated.TransactionID != saved.ID:
+		return []payment.Subject{uetr}
 	}
-	return []payment.SubjectKind{payment.SubjectPaymentID, payment.SubjectUETR}
-}
-
-// reportOwnRecord is reportEntry, unless the message of request is known to have had another transaction with the stated identifiers of record.
-func (s *Server) reportOwnRecord(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest, record *outgoingindex.Record, status *transactionStatus) error {
-	if err := s.reportEntry(ctx, request, s.newOwnEntry(record), status); err != nil || status.outcome.Uncertainty != "" {
-		return err
-	}
-	// A position identifies the payment whatever its message.
-	if !request.HasMessageID() || request.Selector.Sequence != 0 {
-		return nil
-	}
-	hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, listStatedKinds(&request.Selector, record), record)
-	if hasConflict {
-		*status = transactionStatus{outcome: iso20022.Outcome{Uncertainty: iso20022.NewMismatch("OrgnlMsgId")}}
-		status.reported.Original = request.Original
-	}
-	return err
+	return []payment.Subject{id, uetr}
 }
 
 // findRequestedPayments prefers the UETR, because a transaction ID need not be unique. That of a return is its original's.
 func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request *iso20022.StatusRequest) (matches dispatch.TransactionMatches, err error) {
 	stated := &request.Selector
 	if stated.UETR != "" && !request.NamesReturn() {
-		found, err := s.findPayment(ctx, x, &lookup{subject: payment.Subject{Kind: payment.SubjectUETR, Text: stated.UETR}, isFencing: true})
+		subject := payment.Subject{Kind: payment.SubjectUETR, Text: stated.UETR}
+		found, err := s.findPayment(ctx, x, &lookup{subject: subject, isFencing: true})
 		if found.Record != nil {
 			matches.Records = append(matches.Records, found.Record)
 		}
 		matches.IsPending = found.State == dispatch.StatePending
 		if err != nil || found.State != dispatch.StateAbsent {
+			return matches, err
+		}
+		// A payment of the member that has only the transaction ID must not hide that of a predecessor with the UETR.
+		if inherited, err := s.findFormerOwnerEntry(ctx, x.route.Term, subject); err != nil || inherited != nil {
 			return matches, err
 		}
 	}
@@ -178,8 +167,9 @@ func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request
 	return matches, nil
 }
 
-// reportEntry gives status the outcome in entry, if everything that request states is true of its payment.
-func (s *Server) reportEntry(ctx context.Context, request *iso20022.StatusRequest, entry *query.Entry, status *transactionStatus) error {
+// reportEntry gives status the outcome in entry, which is that of holder, if request is about that payment: everything that it states
+// is true of the payment, and its message is not known to have had another transaction with the stated identifiers.
+func (s *Server) reportEntry(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest, entry *query.Entry, holder dispatch.Holder, status *transactionStatus) error {
 	saved, err := s.describeEntry(entry)
 	if err != nil {
 		return err
@@ -188,6 +178,14 @@ func (s *Server) reportEntry(ctx context.Context, request *iso20022.StatusReques
 	if mismatch != "" || err != nil {
 		status.outcome.Uncertainty = iso20022.NewMismatch(mismatch)
 		return err
+	}
+	// A position identifies the payment whatever its message.
+	if request.HasMessageID() && request.Selector.Sequence == 0 {
+		hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, listStatedSubjects(&request.Selector, saved), holder)
+		if hasConflict || err != nil {
+			status.outcome.Uncertainty = iso20022.NewMismatch("OrgnlMsgId")
+			return err
+		}
 	}
 	outcome := newOutcome(saved.ID, &dispatch.Outcome{State: dispatch.StateExecuted, Record: dispatch.NewRecord(entry)})
 	status.outcome = iso20022.NewOutcome(&outcome)
