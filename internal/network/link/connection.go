@@ -7,6 +7,10 @@ import (
 	"net"
 )
 
+// unpolledFrameCount is the number of frames after which a connection may move to the poller. Its handshake, which
+// others may end by closing the net.TCPConn, is over by then, and the kernel knows its round trip.
+const unpolledFrameCount = 32
+
 // Connection carries frames over TLS. One goroutine may read while any number send. An idle
 // Connection owns no goroutine and no send buffer.
 type Connection struct {
@@ -15,6 +19,8 @@ type Connection struct {
 	tls    *tls.Conn
 	reader frameReader
 	sender sender
+	// frameCount counts the calls of ReadFrame.
+	frameCount uint64
 	// bbrError is why the socket kept the default congestion control, or nil.
 	bbrError error
 }
@@ -55,6 +61,9 @@ func (c *Connection) RemoteKey() ed25519.PublicKey {
 // ReadFrame blocks for the next payload, which the caller owns. After an error, including
 // ErrFrameTooLarge for a payload above sizeLimit, the caller must close the connection.
 func (c *Connection) ReadFrame(sizeLimit int) ([]byte, error) {
+	if c.frameCount++; c.frameCount == unpolledFrameCount {
+		c.socket.stream.pollIfDistant()
+	}
 	return c.reader.readFrame(sizeLimit)
 }
 
@@ -64,7 +73,7 @@ func (c *Connection) ReceivedSize() uint64 {
 }
 
 // GetTCPState returns the state of the underlying socket.
-func (c *Connection) GetTCPState() TCPState { return GetTCPState(c.tcp) }
+func (c *Connection) GetTCPState() TCPState { return c.socket.stream.getTCPState() }
 
 // GetBBRError returns why the connection does not send with BBR, or nil if it does.
 func (c *Connection) GetBBRError() error { return c.bbrError }
@@ -75,11 +84,11 @@ func (c *Connection) RemoteAddress() string { return c.tcp.RemoteAddr().String()
 // Close discards queued frames and fails ReadFrame. The kernel still delivers what it has accepted.
 func (c *Connection) Close() {
 	c.sender.close()
-	_ = c.tcp.Close()
+	c.socket.stream.close()
 }
 
 // Abort is Close that also discards what the kernel holds, so that stale data is not retransmitted.
 func (c *Connection) Abort() {
 	c.sender.close()
-	Abort(c.tcp)
+	c.socket.stream.abort()
 }
