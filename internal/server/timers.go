@@ -3,14 +3,21 @@ package server
 import (
 	"cmp"
 	"container/heap"
+	"fmt"
+	"os"
+	"syscall"
 	"time"
 
-	"mirova.example/viewsync/internal/support/epoll"
+	"golang.org/x/sys/unix"
 )
 
-// timers is a heap of callbacks behind one epoll.Timer. Except for run and close, its methods are called on the loop.
+// timers is a heap of callbacks behind one timerfd. The runtime's timers fire up to a millisecond
+// late in an idle process, because epoll_wait counts in milliseconds; see journal/event-loop.md.
+// Except for run and close, its methods are called on the loop.
 type timers struct {
-	source     *epoll.Timer
+	descriptor int
+	file       *os.File
+	raw        syscall.RawConn
 	pending    timerHeap
 	addedCount uint64
 	// isRunningExpired defers arming until the expired callbacks have added their timers.
@@ -25,19 +32,25 @@ type timer struct {
 }
 
 func newTimers() (*timers, error) {
-	source, err := epoll.NewTimer()
-	return &timers{source: source}, err
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create timer: %w", err)
+	}
+	t := &timers{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}
+	t.raw, err = t.file.SyscallConn()
+	return t, err
 }
 
-// run calls onExpiry once and then whenever the first deadline has passed, until close.
+// run calls onExpiry once and then whenever the timerfd expires, until close. The descriptor is never
+// read: the poller is edge-triggered, and arming resets the expiry count.
 func (t *timers) run(onExpiry func()) {
-	t.source.Run(func() bool {
+	_ = t.raw.Read(func(uintptr) bool {
 		onExpiry()
 		return false
 	})
 }
 
-func (t *timers) close() { t.source.Close() }
+func (t *timers) close() { _ = t.file.Close() }
 
 func (t *timers) add(now, delay time.Duration, callback func()) {
 	t.addedCount++
@@ -60,7 +73,13 @@ func (t *timers) runExpired(getTime func() time.Duration) {
 	}
 }
 
-func (t *timers) arm(now time.Duration) { t.source.Arm(t.pending[0].deadline - now) }
+func (t *timers) arm(now time.Duration) {
+	// A zero value would disarm the timer. The call fails only for an invalid descriptor or value.
+	value := unix.NsecToTimespec(int64(max(t.pending[0].deadline-now, 1)))
+	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: value}, nil); err != nil {
+		panic(fmt.Sprintf("timerfd_settime(%d, %v): %v", t.descriptor, value, err))
+	}
+}
 
 type timerHeap []timer
 

@@ -7,10 +7,6 @@ import (
 	"net"
 )
 
-// unpolledFrameCount is the number of frames after which a connection may move to the poller. Its handshake, which
-// others may end by closing the net.TCPConn, is over by then, and the kernel knows its round trip.
-const unpolledFrameCount = 32
-
 // Connection carries frames over TLS. One goroutine may read while any number send. An idle
 // Connection owns no goroutine and no send buffer.
 type Connection struct {
@@ -19,8 +15,6 @@ type Connection struct {
 	tls    *tls.Conn
 	reader frameReader
 	sender sender
-	// frameCount counts the calls of ReadFrame.
-	frameCount uint64
 	// bbrError is why the socket kept the default congestion control, or nil.
 	bbrError error
 }
@@ -61,9 +55,6 @@ func (c *Connection) RemoteKey() ed25519.PublicKey {
 // ReadFrame blocks for the next payload, which the caller owns. After an error, including
 // ErrFrameTooLarge for a payload above sizeLimit, the caller must close the connection.
 func (c *Connection) ReadFrame(sizeLimit int) ([]byte, error) {
-	if c.frameCount++; c.frameCount == unpolledFrameCount {
-		c.socket.stream.pollIfDistant()
-	}
 	return c.reader.readFrame(sizeLimit)
 }
 
@@ -73,7 +64,7 @@ func (c *Connection) ReceivedSize() uint64 {
 }
 
 // GetTCPState returns the state of the underlying socket.
-func (c *Connection) GetTCPState() TCPState { return c.socket.stream.getTCPState() }
+func (c *Connection) GetTCPState() TCPState { return GetTCPState(c.tcp) }
 
 // GetBBRError returns why the connection does not send with BBR, or nil if it does.
 func (c *Connection) GetBBRError() error { return c.bbrError }
@@ -84,11 +75,11 @@ func (c *Connection) RemoteAddress() string { return c.tcp.RemoteAddr().String()
 // Close discards queued frames and fails ReadFrame. The kernel still delivers what it has accepted.
 func (c *Connection) Close() {
 	c.sender.close()
-	c.socket.stream.close()
+	_ = c.tcp.Close()
 }
 
 // Abort is Close that also discards what the kernel holds, so that stale data is not retransmitted.
 func (c *Connection) Abort() {
 	c.sender.close()
-	c.socket.stream.abort()
+	Abort(c.tcp)
 }

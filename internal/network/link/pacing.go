@@ -15,7 +15,7 @@ func (c *Connection) SetPaceFunc(pace PaceFunc) { c.socket.pacing.pace.Store(&pa
 // its own acknowledgments by 40 ms, which this prevents for the remote end's heartbeats.
 func (c *Connection) SendHeartbeat() {
 	c.Send(nil)
-	c.socket.stream.enableQuickAcknowledgments()
+	enableQuickAcknowledgments(c.tcp)
 }
 
 // pacing holds what the PaceFunc has granted to the one flusher.

@@ -18,13 +18,3 @@ func (s *stream) write(data []byte, shouldBlock bool) (int, error) {
 	}
 	return s.tcp.Write(data)
 }
-
-func (*stream) pollIfDistant() {}
-
-func (*stream) getTCPState() TCPState { return TCPState{} }
-
-func (*stream) enableQuickAcknowledgments() {}
-
-func (s *stream) close() { _ = s.tcp.Close() }
-
-func (s *stream) abort() { Abort(s.tcp) }

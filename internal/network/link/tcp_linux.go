@@ -4,7 +4,6 @@ import (
 	"net"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,24 +14,17 @@ const maxUnsentSize = 128 << 10
 
 // GetTCPState returns the state of tcp, which is zero once it is closed.
 func GetTCPState(tcp *net.TCPConn) (state TCPState) {
-	inspectSocket(tcp, func(descriptor int) { state = readTCPState(descriptor) })
+	inspectSocket(tcp, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = TCPState{
+				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
+				TimeoutCount: int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
+				SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
+				DeliveredSegmentCount: info.Delivered, InFlightSegmentCount: info.Unacked,
+			}
+		}
+	})
 	return state
-}
-
-// readTCPState makes a raw system call, as stream does.
-func readTCPState(descriptor int) TCPState {
-	var info unix.TCPInfo
-	size := uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-	if errno != 0 {
-		return TCPState{}
-	}
-	return TCPState{
-		MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
-		TimeoutCount: int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
-		SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
-		DeliveredSegmentCount: info.Delivered, InFlightSegmentCount: info.Unacked,
-	}
 }
 
 func limitUnsentSize(tcp *net.TCPConn) {
@@ -49,6 +41,12 @@ func selectBBR(tcp *net.TCPConn) (err error) {
 		err = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
 	return os.NewSyscallError("setsockopt TCP_CONGESTION", err)
+}
+
+func enableQuickAcknowledgments(tcp *net.TCPConn) {
+	inspectSocket(tcp, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) // The connection works without it.
+	})
 }
 
 // isReset reports whether the remote end has already aborted tcp.

@@ -14,4 +14,6 @@ func limitUnsentSize(*net.TCPConn) {}
 
 func selectBBR(*net.TCPConn) error { return errors.ErrUnsupported }
 
+func enableQuickAcknowledgments(*net.TCPConn) {}
+
 func isReset(*net.TCPConn) bool { return false }
