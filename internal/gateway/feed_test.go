@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"fmt"
+	"math"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -113,4 +116,59 @@ func TestPayerReleasesAnAbandonedReservationThatItsFeedHasOmitted(t *testing.T) 
 	f.payer.stop()
 	f.payee.stop()
 	require.WaitUntil(t, time.Minute, "the amount is released", func() bool { return standby.getPosition().ReservedCount == 0 })
+}
+
+func TestReturningPayeeReadsItsBacklogConcurrentlyAndOnce(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer := cluster.startManualPayee(), cluster.startPayer()
+	first := reservePayments(payer, payee, 1)[0].Sequence
+	for range 2 * query.ScanRangeBlocks {
+		payee.getPosition()
+	}
+	// The first block is held back until a much later one is read.
+	var hasReadLaterBlock atomic.Bool
+	cluster.checkBlockRead.Store(new(func(sequence protocol.Sequence) bool {
+		if sequence == first+query.ScanRangeBlocks {
+			hasReadLaterBlock.Store(true)
+		}
+		return sequence != first || hasReadLaterBlock.Load()
+	}))
+	other := startGateway(t, cluster.newGatewayDirectory(1, cluster.directories[2].Settings.Listen.Gateway))
+	reader, head, err := other.gateway.acceptance.OpenWaitingReader(t.Context())
+	require.NoError(t, err)
+	cluster.pruneHistory()
+	entries, next, err := reader.ReadEntries(t.Context(), 1, head)
+	require.NoError(t, err)
+	require.Equal(t, len(entries) == 1 && entries[0].Sequence == first && next == head+1, true)
+}
+
+func TestStreamCrossesALongGapOfTheFeed(t *testing.T) {
+	f := newFeedFixture(t, 0, 1, 2, 3)
+	setFeeds := func(hasFeed bool) {
+		for id := range f.hasFeed {
+			f.hasFeed[id].Store(hasFeed)
+		}
+	}
+	reader, head, err := f.payee.gateway.acceptance.OpenWaitingReader(t.Context())
+	require.NoError(t, err)
+	setFeeds(false)
+	f.payAndDecide("ended", true, "")
+	f.payer.startPayment(api.NewPaymentRequest, newInstantPayment("in-gap", longDeadline))
+	expected := []api.Position{f.readReservation("in-gap")}
+	for range 2 * query.ScanRangeBlocks {
+		f.payee.getPosition()
+	}
+	setFeeds(true)
+	f.payer.startPayment(api.NewPaymentRequest, newInstantPayment("after-gap", longDeadline))
+	expected = append(expected, f.readReservation("after-gap"))
+	var actual []api.Position
+	for next := head + 1; next <= expected[1].Sequence; {
+		var entries []query.Entry
+		entries, next, err = reader.ReadEntries(t.Context(), next, math.MaxUint64)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			actual = append(actual, api.Position{Sequence: entry.Sequence, Index: entry.Index})
+		}
+	}
+	require.DeepEqual(t, actual, expected)
 }

@@ -168,7 +168,9 @@ func (g *Gateway) createParts(options *Options) (err error) {
 			Client: g.client, Identity: identity, Directory: directory.GetGatewayPath(), DeclaredIDs: directory.Settings.Gateway.EarlyLiquidityIDs, Logger: g.logger,
 		}),
 	})
-	g.acceptance = acceptance.New(acceptance.Config{Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector})
+	g.acceptance = acceptance.New(acceptance.Config{
+		Member: g.member, Client: g.client, Reader: g.reader, Statements: g.statements, Elector: g.elector, IsReplicaCaughtUp: options.IsReplicaCaughtUp,
+	})
 	g.server, err = httpserver.Listen(httpserver.Config{
 		Directory: directory, AdminAddress: options.AdminAddress, Committee: committee, Currency: currency, Member: g.member, Keyring: g.keyring, Sealer: g.sealer,
 		Client: g.client, Reader: g.reader, Elector: g.elector, Returns: g.returns, Acceptance: g.acceptance, Statements: g.statements, Checkpoints: g.checkpoints,

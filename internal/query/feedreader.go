@@ -18,6 +18,8 @@ const (
 	minResubscribeDelay, maxResubscribeDelay = 50 * time.Millisecond, time.Second
 	unsubscribeTimeout                       = time.Second
 	epochCheckInterval                       = 50 * time.Millisecond
+	// sourceOverlap is the time for which a replaced source of pages stays subscribed, so that the change leaves no gap.
+	sourceOverlap = 500 * time.Millisecond
 	// feedQueueLength bounds the confirmed pages that wait for the consumer. Further ones are dropped.
 	feedQueueLength = 64
 )
@@ -101,7 +103,7 @@ func (f *feedFollower) keepSourceSubscribed(ctx context.Context) {
 		case <-f.sourceChanges:
 		case <-ctx.Done():
 		}
-		cancel()
+		time.AfterFunc(sourceOverlap, cancel)
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	// feedIdleTimeout is the time without a waiting payment or stream after which the gateway leaves its feed.
 	feedIdleTimeout = time.Minute
 	// A feedWindow holds at most feedWindowSize bytes. Each page counts feedPageOverhead more than its entries.
-	feedWindowSize, feedPageOverhead = 16 << 20, 16 << 10
+	feedWindowSize, feedPageOverhead = 64 << 20, 16 << 10
 )
 
 // feedWindow holds the incoming reservations of the latest pages of the member's feed. It is safe for concurrent use.
@@ -62,12 +62,11 @@ func (w *feedWindow) addPage(page *query.FeedPage) {
 	w.added = make(chan struct{})
 }
 
-// waitForPage returns the page that has block sequence. It returns nil if the feed has passed that block without such a
-// page, or once ctx has ended.
+// waitForPage returns the page that has block sequence, or nil once ctx has ended. A page may follow later ones.
 func (w *feedWindow) waitForPage(ctx context.Context, sequence protocol.Sequence) *query.FeedPage {
 	for {
 		page, added := w.findPage(sequence)
-		if added == nil {
+		if page != nil && page.First <= sequence {
 			return page
 		}
 		select {
@@ -78,8 +77,8 @@ func (w *feedWindow) waitForPage(ctx context.Context, sequence protocol.Sequence
 	}
 }
 
-// findPage returns added only if no page has reached block sequence.
-func (w *feedWindow) findPage(sequence protocol.Sequence) (_ *query.FeedPage, added <-chan struct{}) {
+// findPage returns the page that has block sequence, or else the nearest later one, or nil. added signals the next page.
+func (w *feedWindow) findPage(sequence protocol.Sequence) (nearest *query.FeedPage, added <-chan struct{}) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if sequence > w.last {
@@ -87,10 +86,13 @@ func (w *feedWindow) findPage(sequence protocol.Sequence) (_ *query.FeedPage, ad
 	}
 	for _, page := range slices.Backward(w.pages) {
 		if page.First <= sequence && sequence <= page.Last {
-			return page, nil
+			return page, w.added
+		}
+		if page.First > sequence && (nearest == nil || page.First < nearest.First) {
+			nearest = page
 		}
 	}
-	return nil, nil
+	return nearest, w.added
 }
 
 // markUsed makes the gateway follow its feed for at least feedIdleTimeout.

@@ -36,6 +36,8 @@ type Config struct {
 	Reader     *query.Reader
 	Statements *statement.Source
 	Elector    *election.Elector
+	// IsReplicaCaughtUp is nil unless a replica shares the process.
+	IsReplicaCaughtUp func() bool
 }
 
 // Service is safe for concurrent use.

@@ -21,7 +21,7 @@ type PaymentReader struct {
 	partitions []partitionReader
 	// confirmedChain is the result chain that the replicas confirmed last.
 	confirmedChain protocol.Hash
-	// isUnstored means that ReadEntries adds nothing to the index.
+	// isUnstored means that the reader adds nothing to the index.
 	isUnstored bool
 }
 
@@ -45,7 +45,7 @@ func (s *Source) NewPaymentReader(isIncoming bool) *PaymentReader {
 	return r
 }
 
-// NewUnstoredPaymentReader is NewPaymentReader(false) for a caller that skips blocks. Its ReadEntries adds nothing to the
+// NewUnstoredPaymentReader is NewPaymentReader(false) for a caller that skips blocks. It adds nothing to the
 // index, where each skip would begin a segment.
 func (s *Source) NewUnstoredPaymentReader() *PaymentReader {
 	r := s.NewPaymentReader(false)
@@ -70,7 +70,7 @@ func (r *PaymentReader) ReadEntries(ctx context.Context, first, last protocol.Se
 		return nil, 0, err
 	}
 	// A participant's scans fill the index in order. Each read ahead of them would begin a segment.
-	if r.isUnstored || r.Reader.IsParticipant() {
+	if r.Reader.IsParticipant() {
 		selected, err = r.selectEntries(extracts)
 	} else {
 		selected, err = r.storeAndSelect(ctx, extracts)
@@ -126,9 +126,11 @@ func (r *PaymentReader) scanPages(ctx context.Context, first, last protocol.Sequ
 	return nil
 }
 
-// storeAndSelect adds extracts, which are from verified history, to the index, and returns their selected entries.
+// storeAndSelect adds extracts, which are from verified history, to the index unless isUnstored, and returns their selected entries.
 func (r *PaymentReader) storeAndSelect(ctx context.Context, extracts []extract) (page, error) {
-	r.Index.accessFiles(ctx, func() { r.Index.storeExtracts(extracts) }) // Neither goroutine modifies extracts.
+	if !r.isUnstored {
+		r.Index.accessFiles(ctx, func() { r.Index.storeExtracts(extracts) }) // Neither goroutine modifies extracts.
+	}
 	return r.selectEntries(extracts)
 }
 
@@ -240,6 +242,14 @@ func MergeEntries(left, right []query.Entry) []query.Entry {
 // ScanEntries calls consume, in order, with the selected payments of the blocks first through last. Each call has whole blocks.
 func (r *PaymentReader) ScanEntries(ctx context.Context, first, last protocol.Sequence, consume func([]query.Entry) error) error {
 	return r.scanPages(ctx, first, last, func(selected page) error { return consume(selected.entries) })
+}
+
+// ScanPages is ScanEntries that also passes the block which follows each page.
+func (r *PaymentReader) ScanPages(ctx context.Context, first, last protocol.Sequence, consume func(entries []query.Entry, next protocol.Sequence)) error {
+	return r.scanPages(ctx, first, last, func(selected page) error {
+		consume(selected.entries, selected.next)
+		return nil
+	})
 }
 
 // scanBookings calls consume, in order, with the settled transfers of the blocks first through last that debit or credit
