@@ -196,18 +196,46 @@ func (b *Batch) ListRequests() []*Request {
 	return requests
 }
 
+// CountSignatures returns the number of signatures in the batch: that of its origin, and one for each run.
+func (b *Batch) CountSignatures() int {
+	count := 1
+	for index := range b.Requests {
+		if !b.Requests[index].OmitsSignature {
+			count++
+		}
+	}
+	return count
+}
+
 // VerifyBatch checks the origin's signature and every client signature.
-func (c *Committee) VerifyBatch(batch *Batch) error {
-	return c.verifyBatch(batch, batch.ListRequests())
+func (c *Committee) VerifyBatch(batch *Batch) error { return c.VerifyBatches([]*Batch{batch}) }
+
+// VerifyBatches is VerifyBatch for each of batches, with all signatures in one call of the verifier.
+func (c *Committee) VerifyBatches(batches []*Batch) (err error) {
+	var checks []signing.Check
+	for _, batch := range batches {
+		if checks, err = c.appendOriginCheck(checks, batch); err != nil {
+			return err
+		}
+		if checks, err = c.appendRunChecks(checks, batch.ListRequests()); err != nil {
+			return err
+		}
+	}
+	return c.verifyChecks(checks...)
 }
 
 // VerifyOriginSignature checks only the origin's signature.
-func (c *Committee) VerifyOriginSignature(batch *Batch) error { return c.verifyBatch(batch, nil) }
-
-func (c *Committee) verifyBatch(batch *Batch, requests []*Request) error {
-	if !c.IsVoter(batch.Origin) {
-		return fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
+func (c *Committee) VerifyOriginSignature(batch *Batch) error {
+	checks, err := c.appendOriginCheck(nil, batch)
+	if err != nil {
+		return err
 	}
-	check := signing.Check{Key: c.Members[batch.Origin].ReplicaKey, Digest: c.Statement(TagBatch, batch.contentDigest), Signature: batch.Signature}
-	return c.verifyRequests([]signing.Check{check}, requests)
+	return c.verifyChecks(checks...)
+}
+
+func (c *Committee) appendOriginCheck(checks []signing.Check, batch *Batch) ([]signing.Check, error) {
+	if !c.IsVoter(batch.Origin) {
+		return nil, fmt.Errorf("batch origin %d is not a voter of epoch %d", batch.Origin, c.Epoch)
+	}
+	return append(checks, signing.Check{Key: c.Members[batch.Origin].ReplicaKey, Digest: c.Statement(TagBatch, batch.contentDigest), Signature: batch.Signature}), nil
 }

@@ -74,7 +74,13 @@ func (c *Committee) SignRequests(requests []*Request, signer signing.Signer) {
 }
 
 // VerifyRequests checks that requests are whole runs, each signed by its key, which is not retired.
-func (c *Committee) VerifyRequests(requests []*Request) error { return c.verifyRequests(nil, requests) }
+func (c *Committee) VerifyRequests(requests []*Request) error {
+	checks, err := c.appendRunChecks(nil, requests)
+	if err != nil {
+		return err
+	}
+	return c.verifyChecks(checks...)
+}
 
 // CheckRuns makes every check of VerifyRequests except that of the signatures' values.
 func (c *Committee) CheckRuns(requests []*Request) error {
@@ -86,15 +92,15 @@ func (c *Committee) CheckRuns(requests []*Request) error {
 	return nil
 }
 
-// verifyRequests verifies checks in the same call.
-func (c *Committee) verifyRequests(checks []signing.Check, requests []*Request) error {
+// appendRunChecks makes the checks of CheckRuns, and appends the signature check of each run.
+func (c *Committee) appendRunChecks(checks []signing.Check, requests []*Request) ([]signing.Check, error) {
 	for run := range ListRuns(requests) {
 		if err := c.checkRun(run); err != nil {
-			return err
+			return nil, err
 		}
 		checks = append(checks, c.newRequestCheck(run[len(run)-1], c.getRunStatement(run)))
 	}
-	return c.verifyChecks(checks...)
+	return checks, nil
 }
 
 func (c *Committee) checkRun(run Run) error {

@@ -4,7 +4,6 @@
 package mempool
 
 import (
-	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -45,6 +44,7 @@ type Lanes struct {
 	requestIndex    requestIndex
 	// awaitsAllLanesUntil applies while this replica leads.
 	awaitsAllLanesUntil time.Duration
+	deferred            deferredChecks
 }
 
 // receiver is the state in a member's last Inventory, which arrived at statedAt.
@@ -212,7 +212,7 @@ func (l *Lanes) insert(item *Item) {
 		lane.limitWeight(maxWeight, nil, nil)
 	}
 	if lane.hasNewItems = true; isCurrent && lane.find(item.Position) == item && (l.isLeader || len(lane.items) <= maxPrecheckedBatches) {
-		l.IsChecked(item)
+		l.precheckItem(item)
 	}
 }
 
@@ -260,44 +260,6 @@ func (l *Lanes) MayArrive(ref *protocol.BatchRef, isAwaited bool) bool {
 		return false
 	}
 	return lane.endsBefore(ref.Position) || ref.Position.Compare(lane.runStart) > 0 && lane.find(ref.Position) == nil
-}
-
-// IsChecked reports whether this replica may vote for item. It starts the signature check if that is
-// this replica's duty and has not begun.
-func (l *Lanes) IsChecked(item *Item) bool {
-	if item.verification == unverified && !l.isVerifier(item) {
-		return true
-	}
-	return l.requireVerified(item)
-}
-
-func (l *Lanes) isVerifier(item *Item) bool {
-	return l.isLeader || l.tuning.VerifyAllBatches || l.committee.IsVerifier(l.peers.Self(), item.Digest)
-}
-
-// requireVerified reports whether the signatures of item are known to be valid, and starts the check
-// if it has not begun.
-func (l *Lanes) requireVerified(item *Item) bool {
-	if item.verification != unverified {
-		return item.verification == verified
-	}
-	item.verification = verifying
-	var err error
-	l.runtime.Submit(environment.QueueVerify, func() { err = l.committee.VerifyBatch(item.Batch) }, func() {
-		if err == nil {
-			item.verification = verified
-			return
-		}
-		l.runtime.Mark("invalid_batch")
-		item.verification = invalid
-		if l.committee.IsVoter(item.Origin) {
-			l.lanes[item.Origin].remove(item)
-		}
-		if item.isFromOrigin {
-			l.verifier.Quarantine(item.Origin, fmt.Errorf("batch %v of origin %d: %w", item.Position, item.Origin, err))
-		}
-	})
-	return false
 }
 
 // GetWeight returns the weight of all held batches.
