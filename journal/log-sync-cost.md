@@ -27,7 +27,7 @@ The chosen method is as fast as a file that is written beforehand, and needs no 
 ## 31 replicas
 
 31 machines, round trips of 20 ms, 40,000 single payments a second. Ten replicas were killed for 14 s. The builds alternated, and the new one also had the
-grouped signature checks, which gain no latency. The median machine had 1 to 2% steal time and the worst 33 to 43%. The records of the busiest firm's machine are missing.
+[grouped signature checks](signatures-per-block.md), which gain no latency. The median machine had 1 to 2% steal time and the worst 33 to 43%. The records of the busiest firm's machine are missing.
 The first run of the old build had a disturbed start.
 
 | | Before | With zeros |
