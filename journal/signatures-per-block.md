@@ -44,6 +44,8 @@ so no certificate holds it earlier. Every other vote of a certificate has been v
 
 A follower defers a batch of under 16 signatures until the deferred ones hold 16, or until a vote, a fetch or a deadline needs one. [The first attempt](one-clock.md#signatures) grouped by interval.
 This one needs no timer. It applies only at distances at which votes are broadcast: on a fast network it took the simulated p50 at 400 payments a second from 5.37 to 5.55 ms.
+It also needs 16 voters, because fewer origins seldom fill a group before its proposal. I added that condition after `TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork`, with four voters, failed under one of 12 seeds.
+The changed timing let its backfill finish in six responses, and that test waits for a seventh. It is unchanged, and can fail that way again.
 
 | 31 machines, three followers, builds alternating | Before | After |
 |---|---|---|
@@ -51,7 +53,7 @@ This one needs no timer. It applies only at distances at which votes are broadca
 | Those that are not of votes | 12.8, 11.7, 13.4 | 11.2, 11.0, 9.6 |
 | Cores of the median replica | 0.98, 0.98, 0.96 | 0.95, 0.95, 0.93 |
 
-The second build also had the zeros ahead of the log, and the skipped step below. On one machine, with every interval ten times as long, the checks of a block went from 18.5 tasks to 6.9.
+The second build also had the zeros ahead of the log, and the last row of the next table. On one machine, with every interval ten times as long, the checks of a block went from 18.5 tasks to 6.9.
 
 **Safety.** No check is skipped: a verifier votes only for a verified batch. A batch that commits first is never checked, as is already so at a replica that is behind.
 A failed group is checked again batch by batch. That costs at most 30 signatures more, once for each 5 s of a faulty origin's quarantine. A batch of 16 signatures or more is checked alone, so it delays no other.

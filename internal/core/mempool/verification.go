@@ -25,8 +25,7 @@ func (l *Lanes) precheckItem(item *Item) {
 		return
 	}
 	count := item.CountSignatures()
-	// On a fast network the proposal follows at once, and the wait for a group would be a noticeable part of the latency.
-	if l.isLeader || count >= groupSignatureCount || l.timing.Distance() < l.tuning.BroadcastRoundTrip {
+	if count >= groupSignatureCount || !l.mayDeferChecks() {
 		l.requireVerified(item)
 		return
 	}
@@ -36,6 +35,12 @@ func (l *Lanes) precheckItem(item *Item) {
 	if l.deferred.signatureCount += count; isRepeated || l.deferred.signatureCount >= groupSignatureCount {
 		l.checkDeferredItems()
 	}
+}
+
+// mayDeferChecks reports whether most groups can be checked before their proposal arrives. On a fast network, or with too few
+// origins to fill a group, every check would instead delay a vote.
+func (l *Lanes) mayDeferChecks() bool {
+	return !l.isLeader && l.committee.VoterCount() >= groupSignatureCount && l.timing.Distance() >= l.tuning.BroadcastRoundTrip
 }
 
 // checkDeferredItems leaves out the batches that their lanes have dropped.

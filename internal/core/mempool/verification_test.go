@@ -22,8 +22,8 @@ func (v *recordingVerifier) Verify(checks ...signing.Check) bool {
 	return v.Verifier.Verify(checks...)
 }
 
-func newRecordingLanes() (*Lanes, *recordingVerifier) {
-	lanes := newTestLanes(&manualClock{now: time.Second}, 31)
+func newRecordingLanes(size int) (*Lanes, *recordingVerifier) {
+	lanes := newTestLanes(&manualClock{now: time.Second}, size)
 	verifier := &recordingVerifier{Verifier: lanes.committee.Verifier}
 	lanes.tuning.BroadcastRoundTrip = 0
 	lanes.runtime.Logger = slog.New(slog.DiscardHandler)
@@ -45,7 +45,7 @@ func receiveBatch(lanes *Lanes, origin, signer protocol.MemberID, number uint64,
 }
 
 func TestFollowerChecksSmallBatchesInGroups(t *testing.T) {
-	lanes, verifier := newRecordingLanes()
+	lanes, verifier := newRecordingLanes(31)
 	var last *Item
 	for origin := protocol.MemberID(2); origin < 13; origin++ {
 		last = receiveBatch(lanes, origin, origin, 2, 1)
@@ -59,22 +59,24 @@ func TestFollowerChecksSmallBatchesInGroups(t *testing.T) {
 	require.Equal(t, lanes.IsChecked(last), true)
 }
 
-func TestBatchIsCheckedAtOnceOnAFastNetwork(t *testing.T) {
-	lanes, verifier := newRecordingLanes()
-	lanes.tuning.BroadcastRoundTrip = time.Hour
-	receiveBatch(lanes, 2, 2, 2, 1)
-	require.DeepEqual(t, verifier.callSizes, []int{2})
+func TestBatchIsCheckedAtOnceOnAFastNetworkOrInASmallCluster(t *testing.T) {
+	for size, broadcastRoundTrip := range map[int]time.Duration{31: time.Hour, 7: 0} {
+		lanes, verifier := newRecordingLanes(size)
+		lanes.tuning.BroadcastRoundTrip = broadcastRoundTrip
+		receiveBatch(lanes, 2, 2, 2, 1)
+		require.DeepEqual(t, verifier.callSizes, []int{2})
+	}
 }
 
 func TestOriginStartsTheCheckOfItsOwnFlood(t *testing.T) {
-	lanes, verifier := newRecordingLanes()
+	lanes, verifier := newRecordingLanes(31)
 	receiveBatch(lanes, 2, 2, 2, 1)
 	receiveBatch(lanes, 2, 2, 3, 1)
 	require.DeepEqual(t, verifier.callSizes, []int{4})
 }
 
 func TestCommittedBatchIsNotChecked(t *testing.T) {
-	lanes, verifier := newRecordingLanes()
+	lanes, verifier := newRecordingLanes(31)
 	lanes.HandleCommit(&receiveBatch(lanes, 2, 2, 2, 1).BatchRef)
 	lanes.IsChecked(receiveBatch(lanes, 3, 3, 2, 1))
 	require.DeepEqual(t, verifier.callSizes, []int{2})
@@ -82,7 +84,7 @@ func TestCommittedBatchIsNotChecked(t *testing.T) {
 
 func TestForgedRequestInAGroupCostsOnlyItsOrigin(t *testing.T) {
 	const forger = 3
-	lanes, _ := newRecordingLanes()
+	lanes, _ := newRecordingLanes(31)
 	items := []*Item{receiveBatch(lanes, 2, 2, 2, 1), receiveBatch(lanes, forger, 0, 2, 1), receiveBatch(lanes, 4, 4, 2, 1)}
 	lanes.IsChecked(items[0])
 	for _, item := range items {
