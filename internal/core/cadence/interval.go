@@ -84,7 +84,8 @@ func (i *Interval) getOverloadInterval() time.Duration {
 	}
 	fillTime := i.timing.NetworkTimeout() * amortizedWeight / time.Duration(max(i.timing.GetRecentWeight(), 1))
 	limit := min(fillTime, time.Duration(i.timing.VoterCount())*maxOverloadIntervalPerVoter, i.timing.GetMaxInterval())
-	return min(i.getShare(i.CommitLatency.GetMean()-2*i.timing.Distance()), limit)
+	queueingTime := i.CommitLatency.GetMean() - 2*i.timing.Distance()
+	return min(i.timing.ScaleByClusterSize(i.getShare(queueingTime)), limit)
 }
 
 // getVotePeriod returns the interval at which a follower's COMMIT falls due with its PREPARE of a later block. The

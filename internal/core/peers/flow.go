@@ -16,6 +16,8 @@ const (
 	windowDistance = 7 * time.Millisecond
 	// maxWindowFactor bounds the memory that a long distance lets each origin use.
 	maxWindowFactor = 4
+	// largeVoterCount is the size above which a slow voter may need intervals of over an eighth of the timeout.
+	largeVoterCount = 50
 )
 
 // throughput sums committed weight over a sliding window.
@@ -116,7 +118,12 @@ func (t *Timing) GetShortestInterval(configured time.Duration) time.Duration {
 }
 
 // GetMaxInterval bounds the time by which pacing delays a batch or a block.
-func (t *Timing) GetMaxInterval() time.Duration { return t.NetworkTimeout() / 8 }
+func (t *Timing) GetMaxInterval() time.Duration { return t.ScaleByClusterSize(t.NetworkTimeout() / 8) }
+
+// ScaleByClusterSize lengthens an interval in proportion to the cost of a block, from largeVoterCount voters to twice as many.
+func (t *Timing) ScaleByClusterSize(interval time.Duration) time.Duration {
+	return interval * time.Duration(min(max(t.VoterCount(), largeVoterCount), 2*largeVoterCount)) / largeVoterCount
+}
 
 // GetBatchLag returns how long a batch may trail its proposal. The detour through a relay is a whole round trip if
 // origin, leader and this replica share a site. The lower limit covers the scheduling delays of busy machines.
