@@ -17,6 +17,8 @@ const (
 	// certificateLead is the time by which a follower should hold the prepare certificate of a block before the next
 	// proposal arrives.
 	certificateLead = 500 * time.Microsecond
+	// maxVotePeriodFactor times the least interval bounds the alignment of votes, which takes longer while a quorum needs every voter.
+	maxVotePeriodFactor = 3
 	// amortizedWeight is the weight of a block beside which its fixed cost no longer matters.
 	amortizedWeight = 1 << 20
 	// maxOverloadIntervalPerVoter bounds the interval of a small cluster, whose blocks are cheap.
@@ -53,10 +55,10 @@ func (i *Interval) ChooseNext(configured time.Duration, originCount int, alignsV
 		longest = min(2*shortest, longest)
 	}
 	target := max(i.getQueueingShare(), configured+i.getShare(time.Duration(originCount)*originCost))
-	if alignsVotes {
-		target = max(target, i.getVotePeriod(shortest))
-	}
 	target = max(min(target, longest), i.getOverloadInterval())
+	if alignsVotes {
+		target = max(target, min(i.getVotePeriod(shortest), max(longest, maxVotePeriodFactor*shortest), i.timing.GetMaxInterval()))
+	}
 	i.current = max(i.current+(target-i.current)/smoothingDivisor, shortest, i.timing.GetLoadInterval())
 	return i.current
 }

@@ -79,10 +79,11 @@ func TestBatchIsSealedJustInTimeForAProposal(t *testing.T) {
 		distance, expected time.Duration
 		batchSize          int
 	}{
-		"the leader":         {route: RouteLeader, expected: interval},
-		"a near follower":    {route: RouteToLeader, distance: millisecond, expected: 9 * millisecond},
-		"large batches":      {route: RouteBroadcast, distance: 16 * millisecond, batchSize: 10_000, expected: 6 * millisecond},
-		"a PREPARE too late": {route: RouteBroadcast, distance: 20 * millisecond, batchSize: 500, expected: 6 * millisecond},
+		"the leader":          {route: RouteLeader, expected: interval},
+		"a near follower":     {route: RouteToLeader, distance: millisecond, expected: 9 * millisecond},
+		"large batches":       {route: RouteBroadcast, distance: 16 * millisecond, batchSize: 10_000, expected: 6 * millisecond},
+		"a PREPARE too early": {route: RouteBroadcast, distance: 12 * millisecond, batchSize: 500, expected: 10 * millisecond},
+		"a PREPARE too late":  {route: RouteBroadcast, distance: 16 * millisecond, batchSize: 500, expected: 6 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, measureSealWait(newSteadySchedule(test.route, test.distance, test.batchSize)), test.expected)
@@ -90,8 +91,43 @@ func TestBatchIsSealedJustInTimeForAProposal(t *testing.T) {
 	}
 }
 
+func TestMarginGrowsWithMissedProposalsUpToHalfAnInterval(t *testing.T) {
+	const distance, leadTime = millisecond, 3 * millisecond
+	for name, test := range map[string]struct {
+		missCount, hitCount int
+		expected            time.Duration
+	}{
+		"no miss":            {hitCount: 100, expected: 9 * millisecond},
+		"two misses":         {missCount: 2, expected: 7 * millisecond},
+		"one miss made up":   {missCount: 2, hitCount: hitsPerMiss, expected: 8 * millisecond},
+		"every batch misses": {missCount: 100, expected: 3 * millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, clock := newSteadySchedule(RouteToLeader, distance, 500)
+			for range test.missCount {
+				s.RecordProposed(clock.now - leadTime - 2*interval)
+			}
+			for range test.hitCount {
+				s.RecordProposed(clock.now - leadTime)
+			}
+			s.RecordAnnouncement(interval, RouteToLeader, distance)
+			require.Equal(t, measureSealWait(s, clock), test.expected)
+		})
+	}
+}
+
+func TestEarlyAnnouncementDoesNotPostponeAnImminentBatch(t *testing.T) {
+	const distance = 11 * millisecond
+	s, clock := newSteadySchedule(RouteToLeader, distance, 500)
+	queuedAt := clock.now
+	clock.now += 10 * millisecond
+	require.Equal(t, s.IsSealDue(queuedAt), false)
+	s.RecordAnnouncement(interval, RouteToLeader, distance)
+	require.Equal(t, s.IsSealDue(queuedAt), true)
+}
+
 func TestSmallBatchLeavesWithThePrepare(t *testing.T) {
-	s, clock := newSteadySchedule(RouteBroadcast, 20*millisecond, 500)
+	s, clock := newSteadySchedule(RouteBroadcast, 16*millisecond, 500)
 	queuedAt := clock.now
 	clock.now += 4 * millisecond
 	require.Equal(t, s.IsSealDue(queuedAt), false)
