@@ -16,8 +16,8 @@ device, and 200 syncs of each method. The other is one run of 400 syncs.
 | `fallocate`, as before | 2.41 / 3.55 / 6.48 | 0.32 | 0.51 |
 | The whole file written beforehand, not timed | 1.05 / 1.58 / 2.65 | 0.20 | 0.36 |
 | 1 MiB of zeros ahead, in the same sync, as in the first attempt | 1.15 / 2.32 / 2.87 | 0.23 | 0.41 |
-| **1 MiB of zeros ahead, sent to the device after a sync (chosen)** | **1.06 / 1.62 / 2.67** | 0.23 | 0.37 |
-| The same with 256 KiB | 1.06 / 1.63 / 2.73 | 0.25 | 0.37 |
+| 1 MiB of zeros ahead, sent to the device after a sync | 1.06 / 1.62 / 2.67 | 0.23 | 0.37 |
+| **The same with 256 KiB (chosen)** | **1.06 / 1.63 / 2.73** | 0.25 | 0.37 |
 | Written beforehand, with `O_DIRECT` | 1.01 / 1.56 / 2.41 | 0.16 | 0.37 |
 | The same with `O_DSYNC` | 1.01 / 1.56 / 2.51 | 0.16 | 0.34 |
 
@@ -26,7 +26,7 @@ The chosen method is as fast as a file that is written beforehand, and needs no 
 
 ## 31 replicas
 
-31 machines, round trips of 20 ms, 40,000 single payments a second. Ten replicas were killed for 14 s. The builds alternated, and the new one also had the
+31 machines, round trips of 20 ms, 40,000 single payments a second. Ten replicas were killed for 14 s. The builds alternated. The new one wrote 1 MiB at a time, and also had the
 [grouped signature checks](signatures-per-block.md), which gain no latency. The median machine had 1 to 2% steal time and the worst 33 to 43%. The records of the busiest firm's machine are missing.
 The first run of the old build had a disturbed start.
 
@@ -41,7 +41,19 @@ The first run of the old build had a disturbed start.
 ## The price
 
 The log writes each byte twice: about 10 MB/s in place of 5 under the standard load. Zeros stop once the mean sync reaches 128 KiB, so the peak writes none. A disk that is short of
-bandwidth makes syncs longer and thus larger, which stops them too. A copy-on-write file system gains nothing and still pays.
+bandwidth makes syncs longer and thus larger, which stops them too. A copy-on-write file system should gain nothing and still pays; that was not measured.
+
+**Replicas that share a disk get a worse tail,** because all write their zeros at about the same time. These are the lowest and highest of three or four alternating runs of `BenchmarkSync`: 31 stores on one ext4
+without a journal, which each sync 20 KB every 5 ms. The first version wrote 1 MiB at a time, and this table is why it now writes 256 KiB.
+
+| Zeros at a time | p50, ms | p99, ms | p99 beside checkpoints, ms |
+|---|---|---|---|
+| None, beside the next row | 2.7–3.2 | 3.8–7.7 | 22–28 |
+| 1 MiB | 2.5–2.7 | 9.5–17.3 | 32–35 |
+| None, beside the next row | 2.6–2.8 | 3.8–4.3 | 18–26 |
+| 256 KiB | 2.2–2.6 | 4.7–6.4 | 21–36 |
+
+Syncs of 400 KB write no zeros, and had a p50 of 6.3 to 6.9 ms against 6.5 to 8.3.
 
 ## Why recovery is unchanged
 

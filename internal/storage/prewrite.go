@@ -5,8 +5,9 @@ import "sync"
 // The first write to preallocated space changes the file's extents, which its fdatasync must also make durable. While
 // syncs are small, the log therefore writes zeros ahead of its records. See journal/log-sync-cost.md.
 const (
-	// prewriteSize is the number of zeros that are written at a time.
-	prewriteSize = 1 << 20
+	// prewriteSize is the number of zeros that are written at a time, once fewer are left. More would delay the syncs of
+	// replicas that share a disk, which all write theirs at once.
+	prewriteSize = WriteBackSize
 	// maxPrewrittenSyncSize is the mean size of a sync from which writing every byte twice would cost more than it saves.
 	maxPrewrittenSyncSize = 128 << 10
 	// syncSizeDivisor is the weight of the earlier syncs in that mean.
@@ -42,7 +43,7 @@ func (w *segmentWriter) prewriteAfterSync(syncSize int) {
 	p.excessSize += (syncSize - maxPrewrittenSyncSize - p.excessSize) / syncSizeDivisor
 	file, isPrewritable := w.file.(prewritableFile)
 	startOffset := max(p.endOffset, (w.endOffset/diskBlockSize+1)*diskBlockSize)
-	if !isPrewritable || p.excessSize >= 0 || startOffset-w.endOffset >= prewriteSize/2 || startOffset >= w.capacity {
+	if !isPrewritable || p.excessSize >= 0 || startOffset-w.endOffset >= prewriteSize || startOffset >= w.capacity {
 		return
 	}
 	p.running.Wait()
