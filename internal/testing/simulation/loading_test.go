@@ -122,3 +122,14 @@ func TestLongLoadMovesToALaterTarget(t *testing.T) {
 		requireEqual(s, "the number of installed snapshots", countMarks(s, "snapshot_installed"), 1)
 	})
 }
+
+func TestLogIsReplayedAtOnceIfManySmallBlocksAreMissing(t *testing.T) {
+	runWithLogAfterSnapshot(t, nil, 0, func(s *Simulation) {
+		const loadDuration = baseTimeout / 4
+		saveRequests(s, 1, 5*chain.Window)
+		s.Drop(MatchKinds(protocol.KindCheckpointVote).SentTo(staleReplica))
+		startWithSlowLoad(s, loadDuration)
+		waitUntilLoaded(s, loadDuration*3/2)
+		requireEqual(s, "the number of early demands", countMarks(s, "checkpoint_demanded_on_claim"), 1)
+	})
+}

@@ -52,22 +52,8 @@ func (t *transfer) getReplayAction(base *protocol.Manifest) commit.ReplayAction 
 // isLogSuperfluous reports whether a transfer is about to replace the log after base, and that log is short beside the missing blocks.
 func (t *transfer) isLogSuperfluous(base position) bool {
 	stored := t.lag.stored
-	switch {
-	case stored.sequence <= base.sequence:
-		return false
-	case t.isTransferExpected():
-		return t.countClaimsAbove(stored.sequence+max(minClaimedGap, minGapFactor*(stored.sequence-base.sequence))) > t.Peers.Committee().MaxFaulty()
-	}
-	return (t.phase == phaseAwaitingTarget || t.phase == phaseFetchingManifest) && minGapFactor*base.getDistance(stored) <= t.lag.getReplaySize()
-}
-
-func (t *transfer) countClaimsAbove(sequence protocol.Sequence) (count int) {
-	for _, voter := range t.Peers.Committee().ListVoters() {
-		if status := t.Peers.GetPeer(voter).Status; status != nil && status.LastCommitted > sequence {
-			count++
-		}
-	}
-	return count
+	return (t.phase == phaseAwaitingTarget || t.phase == phaseFetchingManifest) && stored.sequence > base.sequence &&
+		minGapFactor*base.getDistance(stored) <= t.lag.getReplaySize()
 }
 
 // selectStoredBase makes the snapshot that is being loaded the base of the first download, and reports whether there is a base.
