@@ -3,5 +3,3 @@
 package memory
 
 func adviseHugePages([]byte) {}
-
-func collapsePages([]byte) {}

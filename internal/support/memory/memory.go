@@ -22,7 +22,7 @@ func AppendCacheLines(addresses []uintptr, data []byte) []uintptr {
 }
 
 // AllocateTable returns count elements of arbitrary value, for random access. It asks the kernel for huge pages
-// wherever one fits in them, at once or within seconds, so that few accesses miss the TLB. T must contain no pointer.
+// wherever one fits in them, so that few accesses miss the TLB. T must contain no pointer.
 func AllocateTable[T any](count int) []T {
 	size := count * int(unsafe.Sizeof(*new(T)))
 	if size < hugePageSize {
@@ -35,7 +35,7 @@ func AllocateTable[T any](count int) []T {
 	builder.WriteByte(0)
 	start := unsafe.Pointer(unsafe.StringData(builder.String()))
 	if offset := int(-uintptr(start) % hugePageSize); size-offset >= hugePageSize {
-		defaultPolicy.requestHugePages(unsafe.Slice((*byte)(start), size)[offset:][:(size-offset)/hugePageSize*hugePageSize])
+		adviseHugePages(unsafe.Slice((*byte)(start), size)[offset:][:(size-offset)/hugePageSize*hugePageSize])
 	}
 	return unsafe.Slice((*T)(start), count)
 }
