@@ -3,4 +3,6 @@
 - **Found by** an independent check of the fix of [X3104](x3104-gateway-discloses-details.md).
 - **Symptom.** Other members' payments paused for 1.0 and 1.5 s with 30 million accounts on shared cores, and for 0.02 s with 3 million.
 - **Cause.** A replica lists the accounts whose IDs resemble an IBAN at the first query for them, under the ledger's lock.
-- **State.** Open. The list could be built while the accounts are loaded, or in parts. No test shows it, because it needs tens of millions of accounts.
+- **Fix.** Once a bank code is mapped, each window of execution scans 4,096 accounts, so 30 million are done after about 7,300 blocks. A query before that scans the rest,
+  which for all 30 million takes 0.20 s on four cores instead of 0.47 s. Scanning during the load would have lengthened every rejoin.
+- **Test.** `TestWindowsIndexIBANLikeAccountsBeforeTheFirstQuery`.

@@ -1,0 +1,7 @@
+# R3306: an empty disk with 30 million accounts takes 9 s
+
+- **Found by** an independent measurement on separate machines.
+- **Symptom.** Ten empty disks rejoined in 6.3 / 8.8 / 9.1 s (half / 90% / last), on busy cores and idle links.
+- **Cause.** Building the genesis state: two scans that each validated every IBAN, the generator, and 71 bytes of fresh memory for each account.
+- **State.** Partly fixed: 4.4 / 7.1 / 7.8 s. [The timeline](../rejoin-timeline.md) has the changes, and what is left.
+- **Tests.** `TestScansEqualTheirDefinitions`, `TestRealisticIDsEqualTheirDefinition`, `TestRestoreReusesBalancePagesAndKeepsOpenSnapshots`.
