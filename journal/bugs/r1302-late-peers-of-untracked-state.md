@@ -10,3 +10,7 @@ holders, which is a quarter, and the later manifest arrived 1 s after it. The le
 **No fix was built,** because the move gains nothing here. The four transfers that moved took 5.9 to 7.0 s and fetched up to 22% more; the twelve others took 4.8 to 8.1 s, with a mean of 6.1.
 
 **Test.** It again requires that both late peers serve, now under each of 16 seeds, and is expected to fail.
+
+**A related test depends on its seeds.** `TestManyLongTransfersMoveToPeersThatReconnectSoon` needs three of 16 transfers to move after an outage of 50 ms, and failed with two at 64975516 and f9f4c085.
+Of 48 seeds, 17 meet its condition at 97401ff3, 26 at 1501cb15, 19 at f9f4c085 and 24 at f3e6b2a8, so moves have not become rarer. At a rate of 35 to 50%, the first 16 seeds fall short in up to one of 20 builds.
+The test is unchanged. It passes again since a later change of the batches' timing, which was not meant to fix it, and which redrew the simulator's random choices.
