@@ -81,3 +81,6 @@ The simulator, seven replicas, a restart after 30 s, two seeds, without and with
 **Dropped: a status at every tick of the first 0.4 s.** Change 1 gives the same without more messages.
 
 **Wrong guess: durable checkpoints cause the waves of latency while ten are down.** A build without checkpoints had the same waves, and the slow syncs came from a few hosts at any time.
+
+**A test failed for a while.** On f9f4c085, `TestManyLongTransfersMoveToPeersThatReconnectSoon` saw 2 of its 16 transfers move, and needs 3. Of seeds 0 to 63, 31 moved on that commit
+and 29 without the finer grid, against 21 on 97401ff3 and 33 now. So moves had not become rarer. The test is unchanged, and passes again only because later commits shifted its schedules.
