@@ -19,7 +19,7 @@ const (
 	// rejoinBytesPerSecond still carries that payload, with envelopes, beside the equal shares of f faulty lanes.
 	rejoinBytesPerSecond = 6656 << 10
 	// deadlineBytesPerSecond carries 40,000 instant payments a second even at peers.MinSustainedShare.
-	deadlineBytesPerSecond = 32 << 20
+	deadlineBytesPerSecond = 34 << 20
 	// lightBytesPerSecond is too little to be the result of the limit, so it lifts the limit.
 	lightBytesPerSecond = heavyBytesPerSecond * 2 / 5
 	// rateRetention is the least part of the unlimited rate that outlasts a measurement. A load below the cluster's

@@ -248,7 +248,7 @@ func TestNoClaimedLagKeepsARateFromBeingMeasuredAgain(t *testing.T) {
 }
 
 func TestInstantLoadIsProtectedOnlyWhileRequestsHaveDeadlines(t *testing.T) {
-	const instantBytesPerSecond = 40_000 * 540
+	const instantBytesPerSecond = 40_000 * 560
 	clock, hasDeadlines := &manualClock{now: time.Second}, false
 	h := newHeadroom(environment.Runtime{Environment: clock, NeedsPreciseTime: func() bool { return hasDeadlines }}, fixture.NewCommittee(4), 0)
 	h.recordCommit(&protocol.BatchRef{Size: instantBytesPerSecond})
