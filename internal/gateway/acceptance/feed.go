@@ -77,6 +77,24 @@ func (w *feedWindow) waitForPage(ctx context.Context, sequence protocol.Sequence
 	}
 }
 
+// raceHistory calls readHistory, whose context ends if the page of block sequence arrives first and isSufficient then
+// holds. It returns that page, or nil.
+func (w *feedWindow) raceHistory(ctx context.Context, sequence protocol.Sequence, isSufficient func() bool, readHistory func(context.Context)) (page *query.FeedPage) {
+	var waiting sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waiting.Go(func() {
+		if found := w.waitForPage(ctx, sequence); found != nil && isSufficient() {
+			page = found
+			cancel()
+		}
+	})
+	readHistory(ctx)
+	cancel()
+	waiting.Wait()
+	return page
+}
+
 // findPage returns the page that has block sequence, or else the nearest later one, or nil. added signals the next page.
 func (w *feedWindow) findPage(sequence protocol.Sequence) (nearest *query.FeedPage, added <-chan struct{}) {
 	w.mutex.Lock()

@@ -149,15 +149,22 @@ func (s *Service) findFinal(ctx context.Context, reader *statement.PaymentReader
 
 // loadPage adds block first, which must exist, to the cache. It reads as far ahead as one page goes, so that the calls which
 // wait for a slot meanwhile usually need no read.
-func (s *Service) loadPage(ctx context.Context, reader *statement.PaymentReader, first protocol.Sequence) error {
+func (s *Service) loadPage(ctx context.Context, reader *statement.PaymentReader, first protocol.Sequence) (err error) {
 	if s.historySlots.Acquire(ctx, 1) != nil {
 		return errHistoryBusy
 	}
 	defer s.historySlots.Release(1)
-	if s.cache.findMissingBlock(first) > first {
+	isCached := func() bool { return s.cache.findMissingBlock(first) > first }
+	if isCached() {
 		return nil
 	}
-	_, _, err := s.readPage(ctx, reader, first, max(first, s.getHead()))
+	// The reply to a decision can precede the feed's page of its block.
+	page := s.feed.raceHistory(ctx, first, isCached, func(ctx context.Context) {
+		_, _, err = s.readPage(ctx, reader, first, max(first, s.getHead()))
+	})
+	if page != nil {
+		return nil
+	}
 	return err
 }
 

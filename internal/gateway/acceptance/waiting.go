@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/statement"
@@ -163,16 +162,9 @@ func (r *WaitingReader) readNewPage(ctx context.Context, first protocol.Sequence
 	page := feed.waitForPage(feedContext, first)
 	cancel()
 	if page == nil {
-		historyContext, cancel := context.WithCancel(ctx)
-		var waiting sync.WaitGroup
-		waiting.Go(func() {
-			if page = feed.waitForPage(historyContext, first); page != nil {
-				cancel()
-			}
+		page = feed.raceHistory(ctx, first, func() bool { return true }, func(ctx context.Context) {
+			entries, next, err = r.service.readPage(ctx, r.history, first, math.MaxUint64)
 		})
-		entries, next, err = r.service.readPage(historyContext, r.history, first, math.MaxUint64)
-		cancel()
-		waiting.Wait()
 	}
 	if r.isFollowingFeed = page != nil; r.isFollowingFeed {
 		return slices.Clone(page.Entries), page.Last + 1, nil
