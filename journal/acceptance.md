@@ -29,7 +29,7 @@ It has two costs. A reserved payment takes about twice its bytes on the wire and
 | Poll one replica for decided positions, then order their outcome records | A query every 5 ms while a call waits; one more commit | Built first. The poll is only a hint. If the replica lies, the gateway releases and records at the deadline |
 | **Also ask f+1 replicas for those outcomes, and respond with whichever comes first** | f+1 queries for each poll that finds a decision. After a takeover the outbox may lack a reported outcome, so a lookup of a reserved payment orders its record first | Built. It saves a commit less a round trip |
 
-A sweep once a second, at every gateway, ends what no call waits for. It first trusted one replica's list, which was the bug [H2039](bugs/h3206-late-releases.md).
+[A feed](reservation-feed.md) has since replaced these polls, which now only fill its gaps. A sweep once a second, at every gateway, ends what no call waits for. It first trusted one replica's list, which was the bug [H2039](bugs/h3206-late-releases.md).
 
 ## Rules that were not obvious
 
