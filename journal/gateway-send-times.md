@@ -51,6 +51,12 @@ On the real cluster, the variants took turns each second for 39 s:
 
 The lead is on a flat optimum: what a later start saves, the missed batches take back.
 
+## The expected duration of the sync
+
+The lead was the mean time of the log's writes. It left out the wait for a decision's sync, which shares the log, and one stalled sync moved it for many batches. It is now the median of the dispatcher's own last 15 waits.
+With syncs of 5 ms and 2,000 instant payments a second on the four replicas, p50 / p99 went from 165 / 200, 166 / 204 and 166 / 203 ms to 165 / 197, 163 / 197 and 165 / 198.
+Without decisions, five pairs had a p50 of 75 to 78 ms before and 76 to 81 after.
+
 ## One unknown creditor
 
 A valid IBAN under a bank code that the gateway does not know may be a customer behind a new mapping, so it needs an ordered read and a query. The whole group waited for them.
@@ -58,8 +64,9 @@ The standard load has one such payment in about 8,000, and a group has up to 48,
 Those payments now form a second group. At 11,600 a second the p99 fell from 161, 166 and 166 ms to 122, 91 and 104.
 Sending each of them alone would have been simpler, but a firm whose creditors all need a query would have made 48 times as many.
 
-## Not built
+## Not built, or reverted
 
+- **One large stack frame at the start of a group's goroutines.** Growing their stacks fell from 0.011 to 0.005 cores in the profile, which the process's total did not show.
 - **A prewritten journal for the audit log.** An appending sync took 0.45 to 0.51 ms here, and one into a prewritten file 0.52 to 0.57. On the 31 machines the median was 2.5 ms, against about 2 for the replica's prewritten log.
 - **Ordering during the audit log's sync.** A request that has left may settle, so the line must come first.
 - **A poller that wakes the dispatcher,** in place of two timers 2 ms apart. By the trace it would save about 1.5 ms, and it needs a count of the groups in progress.
@@ -68,3 +75,5 @@ Sending each of them alone would have been simpler, but a firm whose creditors a
 
 A gateway with 500 payments a second takes about 0.17 of its process's 0.87 cores, with a flat profile: groups and responses 0.044, audit log and sending 0.026, answering queries 0.022, reading replies 0.020,
 lookup and envelope 0.018, the poller 0.016, admission 0.010, sending replies 0.009 and the outbox 0.008.
+
+A gateway that pays and receives 6,000 instant payments a second takes about 125 µs for each pair, in one local run. The write of the response takes 14 of them and the encryption 2, and the collector is 6% of the process.

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -21,8 +20,6 @@ const (
 	// minFileCount bounds the share of a small log that is deleted at once.
 	minFileCount = 8
 	timeLayout   = "2006-01-02T15:04:05.000Z"
-	// durationSampleCount is the inverse of the weight of the latest write in GetWriteDuration.
-	durationSampleCount = 8
 )
 
 var errClosed = errors.New("the gateway is stopping")
@@ -42,7 +39,6 @@ type Log struct {
 	failing, maintenance, lowSpace *health.Condition
 	refusals                       refusalQueue
 	hasFailed                      atomic.Bool
-	writeDuration                  atomic.Int64
 
 	// retained holds the finished files that closeFiles has kept open, the oldest first. Only maintainFiles uses it.
 	retained []*logFile
@@ -91,9 +87,6 @@ func (l *Log) getFileSizeLimit() int64 {
 // HasFailed reports whether the latest write has failed.
 func (l *Log) HasFailed() bool { return l.hasFailed.Load() }
 
-// GetWriteDuration returns a moving average of the time that one write takes.
-func (l *Log) GetWriteDuration() time.Duration { return time.Duration(l.writeDuration.Load()) }
-
 // WriteEntries returns nil once the entries are on the disk or, without Config.IsSynchronous, in the kernel. After an
 // error, the caller must not carry out their actions. The calls that arrive during one write share the next.
 func (l *Log) WriteEntries(ctx context.Context, entries ...Entry) error {
@@ -141,7 +134,6 @@ func (l *Log) writePending() {
 }
 
 func (l *Log) writeAndReport(lines []byte) error {
-	startTime := time.Now()
 	err := l.appendLines(lines)
 	// Another program may have moved the file during the write.
 	if err == nil && !l.current.isIntact() {
@@ -150,7 +142,6 @@ func (l *Log) writeAndReport(lines []byte) error {
 			err = fmt.Errorf("another program has moved or changed the new file %s", l.current.Name())
 		}
 	}
-	l.writeDuration.Add(int64(time.Since(startTime)-l.GetWriteDuration()) / durationSampleCount)
 	if err != nil {
 		err = fmt.Errorf("write the audit log: %w", err)
 	}

@@ -30,11 +30,15 @@ func (d *dispatcher) writeAuditEntries(requests [][]*operation) error {
 	}
 	d.auditSubjects = subjects
 	defer clear(subjects)
+	if len(entries) == 0 {
+		return nil
+	}
 	d.auditWait.Start()
 	defer d.auditWait.Stop()
 	if err := d.config.Audit.WriteEntries(d.lifetime, entries...); err != nil {
 		return cmp.Or(context.Cause(d.lifetime), err)
 	}
+	d.auditDuration.addSample(d.auditWait.GetElapsed())
 	return nil
 }
 

@@ -19,7 +19,7 @@ func (t *Term) getSchedule() schedule {
 	if session == nil {
 		return schedule{getSendTimeAfter: func(time.Time) time.Time { return time.Now() }}
 	}
-	return schedule{session.GetSendTimeAfter, t.config.Audit.GetWriteDuration()}
+	return schedule{session.GetSendTimeAfter, t.auditDuration.getMedian()}
 }
 
 // getStartTime returns the start of the write for the first batch after sendTime.
