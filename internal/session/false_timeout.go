@@ -18,10 +18,11 @@ type timeoutReview struct {
 	hasCopyFailed bool
 }
 
-// startTimeoutReview precedes the change of origin after a timeout.
+// startTimeoutReview precedes the change of origin after a timeout, or after the second late request.
 func (s *Session) startTimeoutReview() {
 	t := &s.sender
-	if t.isOrigin(s.origins.preferred) && t.sentCount > 0 {
+	// In a long stall the origin gets another turn, with only the oldest request.
+	if t.isOrigin(s.origins.preferred) && t.sentCount > 0 && s.calls[0].Request.Number > s.timeoutReview.lastNumber {
 		s.timeoutReview = timeoutReview{lastNumber: s.calls[t.sentCount-1].Request.Number, origin: t.origin, lateAge: getLateAge(t.roundLatency.value)}
 	}
 }
@@ -39,6 +40,7 @@ func (s *Session) reviewTimeout(now time.Duration, call *Call) {
 	}
 	if r.hasCopyFailed || now-call.signedAt < r.lateAge {
 		s.origins.cancelPenalty(r.origin)
+		s.hedging.leftLateAge = 0
 		r.lastNumber = 0
 	}
 }

@@ -46,6 +46,38 @@ func TestSessionKeepsItsOriginAfterTwoStallsInARow(t *testing.T) {
 	c.requireAllSaved(700 * millisecond)
 }
 
+// A session with one request in flight gets no proof that its origin has delivered.
+func TestSparseSessionReturnsSoonAfterEachStall(t *testing.T) {
+	m, c := startDistantClient(t, 1)
+	for index := range 5 {
+		m.runFor(200 * millisecond)
+		m.stalledUntil = m.now + time.Second
+		c.submit()
+		m.runFor(1100 * millisecond)
+		if c.offerLoad(500 * millisecond); c.lastOrigin != 0 {
+			t.Fatalf("origin is %d at 600 ms after stall %d, expected 0", c.lastOrigin, index)
+		}
+		c.offerLoad(2 * time.Second)
+	}
+	c.requireAllSaved(1200 * millisecond)
+}
+
+func TestOriginThatTimesOutAgainGetsTheLongPenalty(t *testing.T) {
+	m, c := startDistantClient(t, 1)
+	m.behaviors[0].withholds = true
+	for range 14 {
+		// Such a backlog is not copied before the timeout.
+		for range 200 {
+			c.submit()
+		}
+		m.runFor(time.Second)
+	}
+	if actual := c.session.GetStatistics().OriginFailures; actual != 2 {
+		t.Fatalf("%d origin failures, expected 2", actual)
+	}
+	c.requireAllSaved(time.Second)
+}
+
 func TestOriginThatDeliversAfterTheTimeoutKeepsItsPenalty(t *testing.T) {
 	for delay := 250 * millisecond; delay < 2*time.Second; delay += 70 * millisecond {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {

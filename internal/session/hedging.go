@@ -70,6 +70,7 @@ func (s *Session) handleLateRequest(now time.Duration) {
 	s.origins.states[t.origin].suspectRounds = suspectRoundCount
 	h.isOldestCallLate, h.lateAt, h.lateAge = true, now, getLateAge(t.roundLatency.value)
 	if isSuspect {
+		s.startTimeoutReview()
 		h.leftOrigin, h.leftAt, h.leftLateAge = t.origin, now, h.lateAge
 		s.replaceOrigin(now, unavailablePenalty, h.target)
 		return

@@ -17,6 +17,9 @@ const (
 	maxPenalty     = 2 * time.Minute
 	// forgetFailuresAfter is the time without failure, after a penalty, that resets the doubling.
 	forgetFailuresAfter = time.Minute
+	// A faulty origin fails again as soon as the session has returned, and a stall of the cluster seldom does. So
+	// recoveryRoundCount rounds in time also reset the doubling of the preferred origin.
+	recoveryRoundCount = 8
 )
 
 const noReplica = ^protocol.MemberID(0)
@@ -26,6 +29,8 @@ type originState struct {
 	isVoter      bool
 	failureCount int
 	avoidUntil   time.Duration
+	// timelyRoundCount counts the rounds that were not late since the last failure. Only the preferred origin has any.
+	timelyRoundCount int
 	// suspectRounds counts down only while the replica is the origin.
 	suspectRounds int
 	// repliedNumber is the request number of the latest reply on this connection.
@@ -70,8 +75,26 @@ func (o *origins) recordFailure(now time.Duration, replica protocol.MemberID, pe
 		state.failureCount = 0
 	}
 	state.failureCount++
+	state.timelyRoundCount = 0
 	state.avoidUntil = now + state.getPenalty(penalty)
 	o.moveToBack(replica)
+}
+
+// recordTimelyRound follows a round through the preferred origin that was not late.
+func (o *origins) recordTimelyRound() {
+	state := &o.states[o.preferred]
+	state.timelyRoundCount++
+	if state.timelyRoundCount >= recoveryRoundCount {
+		state.failureCount = 0
+	}
+}
+
+// getTimeoutPenalty is short for a preferred origin that has worked until now, because the cause is usually the cluster.
+func (o *origins) getTimeoutPenalty(replica protocol.MemberID) time.Duration {
+	if state := &o.states[replica]; state.timelyRoundCount >= recoveryRoundCount {
+		return unavailablePenalty
+	}
+	return timeoutPenalty
 }
 
 // recordUnavailable does not double the penalty, because a session asks each replica many times while none has a quorum.
@@ -102,6 +125,7 @@ func (o *origins) cancelPenalty(replica protocol.MemberID) {
 	state.failureCount = max(state.failureCount-1, 0)
 	state.avoidUntil = 0
 	state.suspectRounds = 0
+	state.timelyRoundCount = recoveryRoundCount
 }
 
 // isCurrent reports whether replica has answered the latest round. One that is dead, cut off or

@@ -107,6 +107,9 @@ func (s *Session) recordProgress(now time.Duration, call *Call) {
 	isCopied := s.latencyProbe.originEpoch == t.originEpoch && call.signedAt <= s.latencyProbe.sentAt
 	endsRound := call.signedAt >= t.roundLatency.sampledAt && !isCopied
 	if endsRound {
+		if t.isOrigin(s.origins.preferred) && call.copiedAt == Never && now-call.signedAt < getLateAge(t.roundLatency.value) {
+			s.origins.recordTimelyRound()
+		}
 		t.roundLatency.addSample(now, call.signedAt, baseTimeout)
 		s.origins.roundNumber = call.Request.Number
 		s.latencyProbe.countRound(t.roundLatency.value)

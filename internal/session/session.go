@@ -178,7 +178,7 @@ func (s *Session) Advance(now time.Duration) time.Duration {
 		s.sender.timeoutCount++
 		s.discardHedgeTarget()
 		s.startTimeoutReview()
-		s.abandonOrigin(now, timeoutPenalty)
+		s.abandonOrigin(now, s.origins.getTimeoutPenalty(s.sender.origin))
 	}
 	if now >= s.getHedgeTime() {
 		s.handleLateRequest(now)
