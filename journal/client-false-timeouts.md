@@ -10,7 +10,7 @@ The old remedy shortened the penalty if a request that was not resent was confir
 |---|---|
 | Compare the block's time with that of the copy | Not possible: a block's time may be 0.7 s old |
 | Count the blocks between two replies | Not built. A slow origin in an otherwise idle cluster looks like a stall |
-| Return after 1 s, and double only then | Not built. A withholding origin would get a second turn in each fault |
+| Return after 1 s, and double only then | Added later, see below. A withholding origin gets a second turn |
 | Name the origin in the reply | Not built. It changes the wire format and the reply cache |
 | **Look for a request that only the origin can have delivered** | Chosen |
 
@@ -22,4 +22,10 @@ ended its use with the long penalty. The suspicion is now undone too.
 
 In the model, with a latency of 100 ms, the session was not back 300 ms after the stall for any of 25 lengths from 0.3 to 2 s. It now is for all, and an origin that is itself late by as much keeps its penalty.
 
-**What remains.** A session with one request in flight has no such proof, and keeps the old penalty. A faulty own replica can have itself cleared by releasing its requests at the timeout, and so delay its own member by about that much.
+## A cluster that is slow, not stalled
+
+With both changes, no request of an instant load went through another replica. But in the first run on fresh machines, whose links delay packets for half a minute, 49% still did. Blocks came slowly there and never stopped, so the
+proof was rare, and the busiest firm's five timeouts had doubled its penalty to 16 s. What tells a faulty origin from a slow cluster is that it fails again at once. So eight rounds in time through the member's replica reset
+its doubling and make its next timeout cost 1 s, and a second timeout in a row costs 30 s. The proof also applies after a second late request. This step has run only in the model and the simulator.
+
+**What remains.** Two late requests in a slow cluster can still move a session for 15 s. A faulty own replica can have itself cleared, by releasing its requests at the timeout or by working for eight rounds. It then delays its own member by about one timeout each time.

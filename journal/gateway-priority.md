@@ -72,3 +72,14 @@ its state, and ten restarts on 31 machines rejoined in 2.8 / 6.2 / 7.9 s (half /
 
 On the 31 machines, 500 a second until the replica had caught up and the gateway paid gave 1.2 / 3.0 / 4.9 s. The last ones had caught up by their own log, and fell behind again when the remaining connections arrived.
 So 2,000 a second follow until the backlog has ended. A limit for a fixed time would also have slowed a pool that grows after a start without an outage.
+
+Builds with and without both limits then alternated on the 31 machines:
+
+| Rejoin of ten, s (half / 90% / last) | First pair | Second pair |
+|---|---|---|
+| Accept at once | 1.6 / 6.8 / 8.5 | 1.6 / 6.2 / 8.0 |
+| With the limits | 1.9 / 4.2 / 4.3 | 0.9 / 1.5 / 1.6 |
+
+With pools for 0.4 s of load, the same build rejoined in 0.66 / 0.95 / 0.97 s. The callers share the replica's machine in this test, and their own dials and backlog remain.
+The other firms' p99 while the ten were down was 519 and 664 ms with the limits, and 182 and 194 without. The delay was the busiest firm's, whose process had not restarted and should have left its limit by then, as one does in a local test.
+In the first of those runs its replica refused 266 requests and accepted a third fewer, so the session was [elsewhere](client-false-timeouts.md) for some seconds. The second has no such sign, and no trace, so its cause is not established.
