@@ -67,7 +67,8 @@ Sending each of them alone would have been simpler, but a firm whose creditors a
 ## Not built, or reverted
 
 - **One large stack frame at the start of a group's goroutines.** Growing their stacks fell from 0.011 to 0.005 cores in the profile, which the process's total did not show.
-- **A prewritten journal for the audit log.** An appending sync took 0.45 to 0.51 ms here, and one into a prewritten file 0.52 to 0.57. On the 31 machines the median was 2.5 ms, against about 2 for the replica's prewritten log.
+- **A prewritten journal for the audit log.** On the development machine an appending sync took 0.45 to 0.51 ms, and one into a prewritten file 0.52 to 0.57. That misled me: on the 31 machines [the replica's log](log-sync-cost.md) later had 2.4 against 1.05.
+  Operators copy and follow the audit files, so those cannot be padded. It needs a second file, and a repair from it at each start.
 - **Ordering during the audit log's sync.** A request that has left may settle, so the line must come first.
 - **A poller that wakes the dispatcher,** in place of two timers 2 ms apart. By the trace it would save about 1.5 ms, and it needs a count of the groups in progress.
 
