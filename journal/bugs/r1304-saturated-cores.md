@@ -1,6 +1,6 @@
 # R1304: saturated cores have correct leaders replaced
 
-Open. **Found by** the scenarios on 078896ee, with 31 replicas and the load generator on 16 cores, where the p50 was 40 to 70 ms before any fault. No run lost or repeated a payment, and no rejoin missed the 10 s.
+The traced cause is [fixed](#the-fix). The scenarios below have not been repeated on saturated cores since. **Found by** the scenarios on 078896ee, with 31 replicas and the load generator on 16 cores, where the p50 was 40 to 70 ms before any fault. No run lost or repeated a payment, and no rejoin missed the 10 s.
 
 | Scenario, one run each | View changes | With v0.4.0 on the same cores |
 |---|---|---|
@@ -25,11 +25,29 @@ v0.4.0 charges in the same way. Why it did better is not known. A cluster of sev
 **`liars-fetch-flood` may have a cause of its own.** v0.4.0 dropped the excess requests of a flood, and this build answers each with a refusal. With seven replicas on two busy cores and a fifth of the load, neither build changed a view,
 and the p99 at the flood's onset was 362 and 766 ms with v0.4.0, and 745 and 971 ms now. That scenario has [passed at a small size while broken](../fault-scenarios.md) before.
 
-**No fix was built.** The thread's CPU time would be exact, but shares are parts of `GOMAXPROCS` cores. Elapsed time is what shrinks the share of a flood when the process gets fewer, so that change needs the flood scenarios on saturated cores.
-
 **Wrong guess.** Every start logs a `handover` of view 0, which has no leader. The runner does not count it, nor the views through which it pauses leaders until the planned one leads.
 
-**Test.** `TestPeerIsNotChargedForTimeWithoutACore` is expected to fail.
+## The fix
+
+On 31 separate machines, a replica with 50% steal time had suspended its correct peers for 2.2 s in 12 s. Elapsed time is right on average, since it shrinks the share of a flood when the process gets fewer cores.
+The fault is that one stall is charged to one peer at once. A step is now charged at most 4 ms, and up to 200 ms of the excess go to the same peer's later steps. Nothing is forgiven, so a flood gains those 200 ms once.
+
+| Alternating runs | Before | After |
+|---|---|---|
+| 19 replicas on two cores: suspensions of all peers in 8 s, s | 0.88, 1.6, 5.7 | 0.11, 0.09, 0 |
+| Their p50, ms | 190, 154, 467 | 315, 314, 189 |
+| 17 of 25 replicas, one with 14 ms of CPU time in each 100: its suspensions in 10 s, s | 0.07, 0.14, 0.05 | 0, 0, 0 |
+| Their p50 / p99, ms | 143 / 693, 180 / 1,019, 127 / 470 | 198 / 709, 141 / 324, 158 / 500 |
+| `BenchmarkFlood/all` on 32 cores: p99 in the flood, ms | 67, 136, 1,552 | 58, 98, 256 |
+| The same on 8 cores | 379, 253, 1,780 | 309, 388, 593 |
+| The flooded replica's restart on 32 cores, s | 0.52, 0.58, 0.54 | 0.66, 0.58, 0.89 |
+
+The suspensions are gone. The hosts were busy, and the latencies show no gain beyond their noise.
+
+**The thread's CPU clock failed.** The first fix charged CPU time, and spread the waits over all peers. Reading that clock took 2 to 3% of a replica's time. With 19 replicas on two cores it also raised the p50,
+from 300–357 to 374–1,074 ms in five pairs of runs. The likely reason is that the call lets the kernel preempt the thread while it holds the loop.
+
+**Tests.** `TestPeerIsNotChargedForTimeWithoutACore`, `TestStallIsSpreadOverThePeersLaterSteps` and `TestFloodOfExpensiveFramesDefersItsChargeOnlyOnce`.
 
 ## Further scenarios on 32 free cores
 
