@@ -89,3 +89,7 @@ over loopback and on tmpfs, with 10,000 accounts and `viewsync bench --rate 1000
 These runs show no cost, so BBR stays. They do not settle the question. The host's default was BBR, so the CUBIC sockets
 began with it and may have kept their pacing. Pacing also matters most on a long round trip, which was not measured.
 The latencies are those of requests, not of single votes.
+
+**At round trips of 20 ms,** BBR was suspected of stalling single connections. Five of seven replicas ran behind a router that delays packets, with 3,800 to 5,400 single payments a second, with packets of 1,500 and 60,000 bytes, and with and without
+earlier stalls of that router. In five pairs of runs, the busiest firm's p99 was 115, 243, 101, 107 and 103 ms with BBR, and 129, 113, 116, 103 and 96 ms with CUBIC. A connection that is limited by its sender never leaves BBR's
+startup phase, so its pacing rate stayed at least six times its traffic. BBR stays.

@@ -1,6 +1,6 @@
 # R1304: saturated cores have correct leaders replaced
 
-The traced cause is [fixed](#the-fix). The scenarios below have not been repeated on saturated cores since. **Found by** the scenarios on 078896ee, with 31 replicas and the load generator on 16 cores, where the p50 was 40 to 70 ms before any fault. No run lost or repeated a payment, and no rejoin missed the 10 s.
+The traced cause is [fixed](#the-fix). Of the scenarios below, only `sync-storm` has been repeated on saturated cores since. **Found by** the scenarios on 078896ee, with 31 replicas and the load generator on 16 cores, where the p50 was 40 to 70 ms before any fault. No run lost or repeated a payment, and no rejoin missed the 10 s.
 
 | Scenario, one run each | View changes | With v0.4.0 on the same cores |
 |---|---|---|
@@ -41,8 +41,13 @@ The fault is that one stall is charged to one peer at once. A step is now charge
 | `BenchmarkFlood/all` on 32 cores: p99 in the flood, ms | 67, 136, 1,552 | 58, 98, 256 |
 | The same on 8 cores | 379, 253, 1,780 | 309, 388, 593 |
 | The flooded replica's restart on 32 cores, s | 0.52, 0.58, 0.54 | 0.66, 0.58, 0.89 |
+| Both again on a quieter host: p99, ms; restart, s | 50, 34, 35; 0.55, 0.48, 0.50 | 28, 31, 32; 0.45, 0.44, 0.52 |
+| `sync-storm` on 16 cores, through proxies: p99 in the storm, ms | 317, 115, 175 | 113, no result, 121 |
 
 The suspensions are gone. The hosts were busy, and the latencies show no gain beyond their noise.
+
+`sync-storm` changed no view with either build, so it does not show that the fix removes the view changes. The run without a result met a limit of 80 s on the whole command. Six further runs with the fix passed, with rejoins
+within 0.7 s. Two of them took 83 and 88 s, because the runner first needed 20 s to reach its planned leader in view 32. That probably explains the lost run. Why those clusters had left view 1 at their start was not examined.
 
 **The thread's CPU clock failed.** The first fix charged CPU time, and spread the waits over all peers. Reading that clock took 2 to 3% of a replica's time. With 19 replicas on two cores it also raised the p50,
 from 300–357 to 374–1,074 ms in five pairs of runs. The likely reason is that the call lets the kernel preempt the thread while it holds the loop.
