@@ -10,4 +10,4 @@
 
 **Cost.** With f voters absent, one late batch adds a round trip to its lane. [R7](r7-duplicates-on-full-links.md) has the attempts.
 
-**Tests.** `TestAbsentVotersCountAsReportsOfALateBatch`.
+**Tests.** `TestAbsentVotersCountAsReportsOfALateBatchBesideAVoterThatKeepsReporting`. [R3304](r3304-slow-needed-voter.md) later removed that cost.

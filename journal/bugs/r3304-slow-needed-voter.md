@@ -1,0 +1,9 @@
+# R3304: a slow needed voter delayed payments far beyond its own delay
+
+- **Found by** a measurement of the main job on 31 and 100 machines.
+- **Symptom.** With f voters away, the median payment took up to 619 ms with 31 voters and 4 to 7 s with 100, while most machines were half idle.
+- **Cause.** Three rules compared a voter with the quorum rank, or counted absent voters, and so lost their meaning with f away. The slowest voter relayed batches. One late batch made the leader await a lane, or all of them, for seconds.
+  The interval could not grow enough for a saturated voter.
+- **Fix.** Relays are compared with the median, awaits need lasting evidence, and the interval follows the time that commits spend in queues. [The decision](../slow-needed-voter.md) has the measurements.
+- **Tests.** `TestSaturatedNeededVoterGetsFewerBlocksAndNoBatchesToRelay`, `TestAbsentVotersCountAsReportsOfALateBatchBesideAVoterThatKeepsReporting`, `TestLeaderAwaitsEveryLaneForAMultipleOfItsCongestion`, and the scenario `slow-voter-in-every-quorum`.
+- **Not covered.** The case with 100 voters ran only in the simulator, and its slow rejoins were not measured again.
