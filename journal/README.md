@@ -26,17 +26,21 @@ Each page records one design decision: the problem, the options with their numbe
 - [Congestion collapse on thin links](congestion-collapse.md)
 - [How certificates reach replicas](certificate-routing.md)
 - [Vote routing](vote-routing.md)
+- [A slow voter that every quorum needs](slow-needed-voter.md)
 - [Signature verification](signatures.md)
+- [Signatures and votes of one block](signatures-per-block.md)
 - [Who checks client signatures](signature-subset.md)
 - [Block time](block-time.md)
 - [Clock steps](clock-steps.md)
 - [The production event loop](event-loop.md)
+- [Wake-ups and the fixed work of a replica](wake-ups.md)
 
 ## Rejoin and network
 
 - [State transfer](state-transfer.md)
 - [Filling a rejoiner's link without flooding it](fetch-scheduler.md)
 - [What a rejoin costs the rejoiner and the voters](rejoin-cost.md)
+- [The timeline of a rejoin](rejoin-timeline.md)
 - [130 of 301 replicas rejoin at once](mass-rejoin.md)
 - [Checkpoint interval](checkpoint-interval.md)
 - [Start time](start-time.md)
@@ -62,6 +66,7 @@ Each page records one design decision: the problem, the options with their numbe
 ## Storage and history
 
 - [Storage: one log, summaries, and paced snapshots](storage.md)
+- [The cost of a log sync](log-sync-cost.md)
 - [Keeping enough copies of the history](history-copies.md)
 - [What a replica deletes, and what it trusts](deleting-and-trusting.md)
 - [A stalled archive delays nothing else](archive-isolation.md)
@@ -71,6 +76,7 @@ Each page records one design decision: the problem, the options with their numbe
 ## Execution and ledger
 
 - [Acceptance: reserve, decide, record](acceptance.md)
+- [The reservation feed](reservation-feed.md)
 - [Execution after staging: cache misses and packed accounts](execution-cache-misses.md)
 - [Staged execution and one hash pass](staged-execution.md)
 - [Account table and snapshots](ledger.md)
@@ -95,6 +101,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [The payment stream](payment-stream.md)
 - [Private details](private-details.md)
 - [Single payments in groups](single-calls-in-groups.md)
+- [A gateway's waits for single payments](gateway-send-times.md)
 - [Exactly once by payment ID](gateway-outbox.md)
 - [Refusals as ordered records](refusal-records.md)
 - [One rule for payment IDs](identifiers.md)
@@ -117,6 +124,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [The CPU cost of clients, honest and not](client-cost.md)
 - [Client failover without retry storms](client-failover.md)
 - [Leaving a slow or silent origin before the timeout](client-hedging.md)
+- [Timeouts that were not the origin's fault](client-false-timeouts.md)
 - [How many replicas reply](client-replies.md)
 
 ## Operation

@@ -55,3 +55,8 @@ The two whose generators had cores of their own were among the first. v0.5.0 rej
 
 The median replica takes 0.95 to 0.97 cores, against a limit of 0.25. It receives 5,100 to 5,400 frames a second for 54 blocks, and writes its log 83 to 92 times. Signature checks take 22% of its time,
 of which those of requests take 13%; system calls take 19%, the scheduler 10% and execution 6%.
+
+## The questions after the speed work
+
+1. Which of the targets are met in runs that alternate with v0.5.0, and is the peak or any rejoin worse? This needs the same 31 machines.
+2. Does a cluster of 100 voters still wait for seconds while 33 are away (R3304)? The changes were built against a simulation of it, so this needs 100 machines once.
