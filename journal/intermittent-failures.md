@@ -50,3 +50,10 @@ and `unknown_original` took precedence over the recorded `return_exceeds_origina
 
 `TestPythonExampleUnderFaults` requires a cancellation that overtakes its payment, which only random faults produced. Beside nine busy loops on three CPUs, four seeds had 1, 1, 8 and 4 among about 55 operations, so some runs have none.
 The test was wrong. Each client now begins with one further payment that its proxy holds until the faults end. The assertions are unchanged.
+
+## The backlog of streams
+
+`TestBacklogOfStreamsLeavesCapacityToOtherRequests` once timed out under the race detector, while it waited for six streams to fill their common budget of 65,536 lines. One of 49 further runs also stopped short, at 62,995.
+Its stacks had 1,536 groups in progress, and all six streams waited for one of their 256 slots. A group holds the lines that were parsed in 2 ms, which was 41 there and about 60 in other runs.
+
+The gateway was right, and the test's set-up depended on the speed of the parser. It now sends the same 120,000 lines on 24 streams, for which groups of 11 suffice. Its assertions and timeouts are unchanged.

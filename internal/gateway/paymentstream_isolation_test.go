@@ -125,7 +125,8 @@ func TestInvalidLinesBehindAWaitingOneStartNoGoroutines(t *testing.T) {
 }
 
 func TestBacklogOfStreamsLeavesCapacityToOtherRequests(t *testing.T) {
-	const streamCount, lineCount, maxStreamedLines = 6, 20_000, 64 << 10
+	// A stream has at most 256 groups in progress, each with the lines that it parsed in 2 ms. With this many streams, groups of 11 lines fill the budget.
+	const streamCount, lineCount, maxStreamedLines = 24, 5_000, 64 << 10
 	cluster := newScriptedCluster(t)
 	gateway := cluster.startPayer()
 	cluster.treatPayments(withhold)
