@@ -11,4 +11,4 @@ That firm could no longer send decisions, so the payments of all others to it ex
 
 The first of them failed once on a loaded machine. The reply to a repeated decision had preceded the feed's page of the first one, and the gateway read history for it. That read now ends when the page arrives.
 
-**Open.** The p99 is 607 to 1,309 ms, against a target of 300.
+**Open.** The p99 is [427 to 531 ms](../time-table.md#after-the-speed-work), and up to 1,309 on busier hosts, against a target of 300. Payments to a restarted payee expire for up to 10 s more.

@@ -6,4 +6,4 @@
   The interval could not grow enough for a saturated voter.
 - **Fix.** Relays are compared with the median, awaits need lasting evidence, and the interval follows the time that commits spend in queues. [The decision](../slow-needed-voter.md) has the measurements.
 - **Tests.** `TestSaturatedNeededVoterGetsFewerBlocksAndNoBatchesToRelay`, `TestAbsentVotersCountAsReportsOfALateBatchBesideAVoterThatKeepsReporting`, `TestLeaderAwaitsEveryLaneForAMultipleOfItsCongestion`, and the scenario `slow-voter-in-every-quorum`.
-- **Not covered.** The case with 100 voters ran only in the simulator, and its slow rejoins were not measured again.
+- **Open.** [On 100 machines](../time-table.md#100-voters), the 33 rejoined within 1.8 s, and the small firms waited 0.4 s at the median. The busiest firm still waits for seconds.
