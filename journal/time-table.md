@@ -63,7 +63,7 @@ of which those of requests take 13%; system calls take 19%, the scheduler 10% an
 
 ## After the speed work
 
-The build is d5ceacd5. Its runs alternated with v0.5.0 on one set of 31 machines, and both had its generator. The first run after the machines' start is left out, because the emulated network then delays packets; it gave 175 / 687 ms.
+The build is d5ceacd5. Its runs alternated with v0.5.0 on one set of 31 machines, and both had its generator. A first pair of runs without a fault only warmed up the machines, because the emulated network delays packets after their start. It gave 175 / 687 ms for this build, which ran first, and 104 / 160 for v0.5.0.
 Unlike above, the killed firms' callers have pools for 0.4 s of their load, unless a row says otherwise. No answer was wrong or missing, but the runs with a stalled machine never restarted the ten, so their firms' answers are unchecked. The killed firms' generators refuse what exceeds 20,000 waiting payments.
 The median machine had 0 to 4% steal time. Each cell lists the runs in order.
 
@@ -152,7 +152,7 @@ Most of the killed firms' generators had not worked off their backlog when a run
 
 | Target | Reached | The measurement that shows what is left |
 |---|---|---|
-| Ten away: 124 / 250 ms | In four of six runs | The slowest needed machine's own delay counts twice: each quorum takes 26 to 39 ms beside it, against 13. [A longer interval](slow-needed-voter.md#what-stands-in-the-way) lowers that no further |
+| Ten away: 124 / 250 ms | In four of six runs | The slowest needed machine's own delay counts twice: each quorum takes 21 to 39 ms, against 13. [A longer interval](slow-needed-voter.md#what-stands-in-the-way) lowers that no further |
 | Instant: 1% expire, p99 of 300 ms | 1%; 427 to 531 ms | One commit takes about 110 ms before its reply at this load, with blocks 30 ms apart. [The busiest firm](reservation-feed.md#what-stands-in-the-way-of-a-p99-of-300-ms) uses 2.5 to 2.8 cores and is a party to half of all payments |
 | Rejoin: 0.8 s for 90%, 1.5 s for the last | 90% in two of three runs; the last in all | The machines compute for 80% of the time, mostly in [the first access to fresh memory](rejoin-timeline.md#what-stands-in-the-way-fresh-memory) |
 | No fault: 85 / 124 ms | No: 94 / 134 | Of the 34 ms above the limit, about 18 are in [the gateway](gateway-send-times.md), which waits for its batch and its audit sync, 8 before the proposal and 7 in the two quorums |

@@ -17,17 +17,18 @@ func TestNextSendTimeFollowsTheScheduleOfTheOrigin(t *testing.T) {
 		number          uint64
 		delay, interval time.Duration
 		// lastSentAfter and expected count from firstSentAt.
-		lastSentAfter, expected time.Duration
-		hasFixedInterval        bool
+		lastSentAfter, expected       time.Duration
+		hasFixedInterval, isPreferred bool
 	}{
-		"the next batch":           {delay: 12 * millisecond, expected: 12 * millisecond},
-		"a distant origin":         {delay: 5 * millisecond, interval: 14 * millisecond, lastSentAfter: 20 * millisecond, expected: 33 * millisecond},
-		"an expired time":          {delay: 5 * millisecond, lastSentAfter: 20 * millisecond, expected: 20*millisecond + sendInterval},
-		"another replica":          {sender: 1, delay: 12 * millisecond, expected: sendInterval},
-		"an unknown request":       {number: 1, delay: 12 * millisecond, expected: sendInterval},
-		"a configured interval":    {delay: 12 * millisecond, hasFixedInterval: true, expected: sendInterval},
-		"a delay beyond the limit": {delay: math.MaxInt64, interval: math.MaxInt64, expected: maxScheduledDelay},
-		"negative times":           {delay: math.MinInt64, interval: math.MinInt64, expected: sendInterval},
+		"the next batch":                     {delay: 12 * millisecond, expected: 12 * millisecond},
+		"a distant origin":                   {delay: 5 * millisecond, interval: 14 * millisecond, lastSentAfter: 20 * millisecond, expected: 33 * millisecond},
+		"an expired time":                    {delay: 5 * millisecond, lastSentAfter: 20 * millisecond, expected: 20*millisecond + sendInterval},
+		"another replica":                    {sender: 1, delay: 12 * millisecond, expected: sendInterval},
+		"an unknown request":                 {number: 1, delay: 12 * millisecond, expected: sendInterval},
+		"a configured interval":              {delay: 12 * millisecond, hasFixedInterval: true, expected: sendInterval},
+		"a delay beyond the limit":           {delay: math.MaxInt64, interval: math.MaxInt64, expected: maxScheduledDelay},
+		"the same from the preferred origin": {isPreferred: true, delay: math.MaxInt64, interval: math.MaxInt64, expected: maxPreferredDelay},
+		"negative times":                     {delay: math.MinInt64, interval: math.MinInt64, expected: sendInterval},
 	} {
 		t.Run(name, func(t *testing.T) {
 			committee := &protocol.Committee{}
@@ -36,6 +37,9 @@ func TestNextSendTimeFollowsTheScheduleOfTheOrigin(t *testing.T) {
 				config: Config{Committee: committee, SendInterval: sendInterval, FollowsOrigin: !test.hasFixedInterval},
 				sender: sender{hasOrigin: true, originEpoch: 1}, calls: []*Call{{signedAt: firstSentAt, sentAt: firstSentAt}}, signedCount: 1,
 				origins: origins{preferred: 2},
+			}
+			if test.isPreferred {
+				s.origins.preferred = s.sender.origin
 			}
 			s.sendTimes.lastSentAt = firstSentAt + test.lastSentAfter
 			header := clientapi.SubmitHeader{FirstNumber: test.number}

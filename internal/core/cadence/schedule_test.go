@@ -83,7 +83,8 @@ func TestBatchIsSealedJustInTimeForAProposal(t *testing.T) {
 		"a near follower":     {route: RouteToLeader, distance: millisecond, expected: 9 * millisecond},
 		"large batches":       {route: RouteBroadcast, distance: 16 * millisecond, batchSize: 10_000, expected: 6 * millisecond},
 		"a PREPARE too early": {route: RouteBroadcast, distance: 12 * millisecond, batchSize: 500, expected: 10 * millisecond},
-		"a PREPARE too late":  {route: RouteBroadcast, distance: 16 * millisecond, batchSize: 500, expected: 6 * millisecond},
+		"a PREPARE too late":  {route: RouteBroadcast, distance: 15 * millisecond, batchSize: 500, expected: 6 * millisecond},
+		"a costly PREPARE":    {route: RouteBroadcast, distance: 20 * millisecond, batchSize: 500, expected: 2 * millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.Equal(t, measureSealWait(newSteadySchedule(test.route, test.distance, test.batchSize)), test.expected)
