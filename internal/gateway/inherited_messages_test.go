@@ -87,3 +87,30 @@ func TestStatusRequestAboutARefusedReturnDoesNotGetTheOutcomeOfAnother(t *testin
 	// No request names a predecessor's return by a UETR of its own.
 	cluster.startSuccessor().requireReport("", formatRequest("second"), "r PDNG NARR former, r PDNG NARR former, PDNG NARR return")
 }
+
+func TestSuccessorKnowsTheMessagesThatItsPredecessorRefused(t *testing.T) {
+	for _, isDated := range []bool{false, true} {
+		t.Run(fmt.Sprint("dated=", isDated), func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			formatMessage := func(messageID, transactionID, amount string) string {
+				message := strings.Replace(formatPublicMessage(messageID, transactionID, isoUETR), "1.00", amount, 1)
+				if !isDated {
+					return message
+				}
+				date := formatElement(payment.GetDate(cluster.chain.GetTime()).String(), "IntrBkSttlmDt")
+				return strings.Replace(message, "</IntrBkSttlmAmt>", "</IntrBkSttlmAmt>"+date, 1)
+			}
+			former, uetrElement := cluster.startPayer(), formatElement(isoUETR, "OrgnlUETR")
+			former.requireReport("", formatMessage("first", "tx", "1.00"), "tx ACSC")
+			former.requireReport("", formatMessage("second", "other", "1.00"), "other PDNG AM05 duplicate_id")
+			former.requireReport("", formatMessage("third", "tx", "2.00"), "tx PDNG AM05 duplicate_id")
+			if !isDated {
+				cluster.advanceDays(windowDays + 1)
+			}
+			successor := cluster.startSuccessor()
+			successor.requireReport("", formatStatusRequestOf("second", uetrElement), "PDNG NARR mismatch")
+			successor.requireReport("", formatStatusRequestOf("third", transactionElement+uetrElement), "tx PDNG NARR mismatch")
+			successor.requireReport("", formatStatusRequestOf("first", transactionElement+uetrElement, uetrElement), "tx ACSC, tx ACSC")
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/payment"
 )
@@ -38,7 +39,7 @@ func (c MessageConflict) getRecordSubject(holder Holder) payment.Subject {
 	// The text must be a valid payment ID.
 	const digestSize = 16
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d%q%s", c.Subject.Kind, c.MessageID, identity))
-	return payment.Subject{Kind: payment.SubjectPaymentID, Text: fmt.Sprintf("msg-%x", digest[:digestSize])}
+	return payment.Subject{Kind: payment.SubjectPaymentID, Text: fmt.Sprintf("%s%x", incomingindex.MessageConflictPrefix, digest[:digestSize])}
 }
 
 // listHolders returns, for each subject, the payments of the member and of its predecessors that have it. It waits for no
@@ -90,7 +91,8 @@ func (t *Term) RecordMessageConflicts(ctx context.Context, conflicts []MessageCo
 		first := len(refusals)
 		for _, holder := range holders[index] {
 			refusal := payment.Refusal{Subject: conflict.getRecordSubject(holder)}
-			if holder.Record != nil && GetPartition(holder.Record) != 0 {
+			// A successor holds a reserved payment by the day of its decision, which may be a later one.
+			if holder.Record != nil && GetPartition(holder.Record) != 0 && !holder.Record.IsReserved() {
 				refusal.Date = payment.CurrentDay
 			}
 			// Both indexes of a predecessor may have the payment.
@@ -103,13 +105,33 @@ func (t *Term) RecordMessageConflicts(ctx context.Context, conflicts []MessageCo
 }
 
 // HasMessageConflict reports whether the message with messageID had another transaction with each of subjects, which are those of holder.
+// holder must have a Record.
 func (t *Term) HasMessageConflict(ctx context.Context, messageID string, subjects []payment.Subject, holder Holder) (bool, error) {
 	for _, subject := range subjects {
-		row := &Row{subjects: []payment.Subject{MessageConflict{MessageID: messageID, Subject: subject}.getRecordSubject(holder)}}
-		histories, err := t.config.Reads.readHistoriesWithContext(ctx, t.config.Outbox, []*Row{row})
-		if err != nil || histories[0].latestRefusal == 0 {
-			return false, t.handleReadError(err)
+		isRecorded, err := t.isConflictRecorded(ctx, MessageConflict{MessageID: messageID, Subject: subject}, holder)
+		if err != nil || !isRecorded {
+			return false, err
 		}
 	}
 	return true, nil
+}
+
+// isConflictRecorded searches the member's records and, if holder is inherited, those of its predecessors. One of them has sent
+// holder, and any other may have inherited it in between.
+func (t *Term) isConflictRecorded(ctx context.Context, conflict MessageConflict, holder Holder) (bool, error) {
+	subject := conflict.getRecordSubject(holder)
+	histories, err := t.config.Reads.readHistoriesWithContext(ctx, t.config.Outbox, []*Row{{subjects: []payment.Subject{subject}}})
+	if err != nil {
+		return false, t.handleReadError(err)
+	}
+	if isRecorded := histories[0].latestRefusal != 0; isRecorded || !holder.IsInherited {
+		return isRecorded, nil
+	}
+	senderSubject := conflict.getRecordSubject(Holder{Record: holder.Record})
+	for _, index := range t.config.Predecessors.ListUnexpired(t.GetCutoff()) {
+		if isRecorded, err := index.HasMessageConflict(ctx, subject, senderSubject); isRecorded || err != nil {
+			return isRecorded, err
+		}
+	}
+	return false, nil
 }

@@ -122,7 +122,7 @@ func (s *Server) reportInheritedStatus(ctx context.Context, term *dispatch.Term,
 		status.outcome = iso20022.Outcome{IsPending: true}
 	default:
 		status.outcome = iso20022.Outcome{}
-		return s.reportEntry(ctx, term, request, entries[0], dispatch.Holder{IsInherited: true}, status)
+		return s.reportEntry(ctx, term, request, entries[0], dispatch.Holder{Record: dispatch.NewRecord(entries[0]), IsInherited: true}, status)
 	}
 	return nil
 }

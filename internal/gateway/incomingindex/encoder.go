@@ -41,12 +41,24 @@ func (e *recordEncoder) encodeEntries(entries []query.Entry, day payment.Date) [
 		if e.selectRecord() {
 			e.appendRecord()
 		}
-		if e.includesSent && e.stored.entry.Member == e.member && decodeSentInstruction(&e.stored.entry, &e.transfer) {
-			e.stored.keyMask = sentKeyMask
-			e.appendRecord()
+		if e.includesSent && e.stored.entry.Member == e.member {
+			e.appendSentRecord()
 		}
 	}
 	return e.records
+}
+
+// appendSentRecord appends e.stored, an instruction of the former member, if it has used up an ID or records a refused message.
+func (e *recordEncoder) appendSentRecord() {
+	switch {
+	case decodeSentInstruction(&e.stored.entry, &e.transfer):
+		e.stored.keyMask = sentKeyMask
+	case isConflictRecord(&e.stored.entry, &e.transfer):
+		e.stored.keyMask = conflictKeyMask
+	default:
+		return
+	}
+	e.appendRecord()
 }
 
 // appendRecord appends e.stored to e.records.

@@ -356,7 +356,7 @@ func (x *Index) readDay(ctx context.Context, date, targetDate payment.Date, targ
 	if lastRead < min(first, last) {
 		return errStatementIndexGap
 	}
-	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout}
+	source := statement.Source{Reader: x.Reader, Index: x.StatementIndex, Timeout: readTimeout, IncludesRefusals: x.encoder.includesSent}
 	var appendErr error
 	reader := source.NewPaymentReader(!x.encoder.includesSent)
 	if err := reader.ScanEntries(ctx, first, lastRead, func(entries []query.Entry) error {

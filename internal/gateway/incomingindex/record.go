@@ -48,7 +48,7 @@ type record struct {
 	entry query.Entry
 	// day is 0 if the record never expires.
 	day payment.Date
-	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask or outcomeKeyMask.
+	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask, outcomeKeyMask or conflictKeyMask.
 	keyMask uint8
 }
 
@@ -102,6 +102,10 @@ func (l *keyList) addRecordKeys(stored *record, transfer *payment.Instruction) {
 		l.keys = append(l.keys, getOutcomeKey(payment.GetRecordedReservation(stored.entry.Instruction)))
 		return
 	}
+	if stored.keyMask == conflictKeyMask {
+		l.keys = append(l.keys, conflictKeyPrefix+transfer.CopyRefusal().Subject.Text)
+		return
+	}
 	if transfer.Purpose == payment.PurposeReturn {
 		original := transfer.CopyOriginal()
 		l.keys = append(l.keys, getReturnsKey(original.Sequence, original.Index))
@@ -129,6 +133,8 @@ func listKeys(value []byte) ([]string, error) {
 		isValid = decodeSentInstruction(&stored.entry, instruction)
 	case outcomeKeyMask:
 		isValid = isOutcomeRecord(&stored.entry, instruction)
+	case conflictKeyMask:
+		isValid = isConflictRecord(&stored.entry, instruction)
 	default:
 		_, _, isValid = decodeSettledInstruction(&stored.entry, instruction)
 	}

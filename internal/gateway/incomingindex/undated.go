@@ -141,13 +141,12 @@ func getPreviousUndated(entries []query.Entry, first protocol.Sequence) protocol
 func (e *recordEncoder) encodeUndated(entries []query.Entry) []recordstore.Record {
 	e.resetBuffers(len(entries))
 	for index := range entries {
-		e.stored = record{entry: entries[index], keyMask: sentKeyMask}
+		e.stored = record{entry: entries[index], keyMask: outcomeKeyMask}
 		if isOutcomeRecord(&e.stored.entry, &e.transfer) {
-			e.stored.keyMask = outcomeKeyMask
-		} else if !decodeSentInstruction(&e.stored.entry, &e.transfer) {
-			continue
+			e.appendRecord()
+		} else {
+			e.appendSentRecord()
 		}
-		e.appendRecord()
 	}
 	return e.records
 }

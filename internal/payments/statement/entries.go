@@ -87,7 +87,7 @@ func (s *Source) readExtracts(ctx context.Context, first, last protocol.Sequence
 	if err != nil {
 		return nil, err
 	}
-	return extractBlocks(s.Index.member, blocks)
+	return s.extractBlocks(blocks)
 }
 
 // scanExtracts calls consume with the extracts of the blocks first through last, in order.
@@ -95,9 +95,7 @@ func (s *Source) scanExtracts(ctx context.Context, first, last protocol.Sequence
 	if s.Reader.IsParticipant() {
 		return s.scanOwnExtracts(ctx, first, last, consume)
 	}
-	return query.Scan[[]extract]{Reader: s.Reader, Timeout: s.Timeout, ConvertPage: func(blocks []protocol.ExecutedBlock) ([]extract, error) {
-		return extractBlocks(s.Index.member, blocks)
-	}}.Run(ctx, first, last, consume)
+	return query.Scan[[]extract]{Reader: s.Reader, Timeout: s.Timeout, ConvertPage: s.extractBlocks}.Run(ctx, first, last, consume)
 }
 
 // scanPages calls consume with the pages of the blocks first through last, in order. It reads history concurrently.

@@ -19,6 +19,8 @@ type extract struct {
 // extractor selects the payments of one member from blocks.
 type extractor struct {
 	member protocol.MemberID
+	// includesRefusals is Source.IncludesRefusals.
+	includesRefusals bool
 	// buffers back the entries of the extracts.
 	buffers [partitionCount][]byte
 	// entry and instruction are scratch space.
@@ -26,12 +28,12 @@ type extractor struct {
 	instruction payment.Instruction
 }
 
-// extractBlocks returns the extract of each of blocks for member. After an error it returns a prefix of them.
-func extractBlocks(member protocol.MemberID, blocks []protocol.ExecutedBlock) ([]extract, error) {
-	return (&extractor{member: member}).readBlocks(blocks)
+// extractBlocks returns the extract of each of blocks for the member of s.Index. After an error it returns a prefix of them.
+func (s *Source) extractBlocks(blocks []protocol.ExecutedBlock) ([]extract, error) {
+	return (&extractor{member: s.Index.member, includesRefusals: s.IncludesRefusals}).readBlocks(blocks)
 }
 
-// readBlocks is extractBlocks. Its result is valid until the next call.
+// readBlocks is Source.extractBlocks. Its result is valid until the next call.
 func (x *extractor) readBlocks(blocks []protocol.ExecutedBlock) ([]extract, error) {
 	for number, buffer := range x.buffers {
 		x.buffers[number] = resetBuffer(buffer)
@@ -96,11 +98,12 @@ func (x *extractor) appendInstruction(index uint32, instruction, result []byte) 
 	return x.decodeAndAppendEntry()
 }
 
-// decodeAndAppendEntry appends x.entry if it is the final outcome of a payment of the member.
+// decodeAndAppendEntry appends x.entry if it is the final outcome of a payment of the member, or a refusal record that x includes.
 func (x *extractor) decodeAndAppendEntry() error {
 	result, isPayment, err := api.DecodeTransfer(&x.entry, &x.instruction)
 	ownsAccount := result.Reason == payment.ReasonNone && result.CreditorMember == int(x.member)
-	if isPayment && (ownsAccount || x.entry.Member == x.member) {
+	isIncludedRefusal := x.includesRefusals && x.instruction.Kind == payment.KindRefusal
+	if isPayment && ownsAccount || (isPayment || isIncludedRefusal) && x.entry.Member == x.member {
 		x.appendEntry(&x.entry, ownsAccount && x.instruction.Purpose != payment.PurposeDefunding)
 	}
 	return err

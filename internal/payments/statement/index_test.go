@@ -186,7 +186,7 @@ func TestOnlyTheCurrentKeyVouchesForASegment(t *testing.T) {
 	h.appendTransfers(0, newTransfer("true", 0, 1, 1))
 	blocks, err := h.reader.ReadBlocks(t.Context(), 1, 5)
 	require.NoError(t, err)
-	extracts, err := extractBlocks(1, blocks)
+	extracts, err := (&extractor{member: 1}).readBlocks(blocks)
 	require.NoError(t, err)
 	entries := &extracts[4].entries[incomingPartition]
 	for expected, altered := range map[string][]byte{"": nil, "{5 0} fake settled\n": bytes.Replace(*entries, []byte("true"), []byte("fake"), 1)} {

@@ -27,6 +27,8 @@ type Source struct {
 	Index  Index
 	// Timeout bounds each wait for the replicas.
 	Timeout time.Duration
+	// IncludesRefusals makes a PaymentReader also return the refusal records of the member. Index must then be a result of NewEmptyIndex.
+	IncludesRefusals bool
 }
 
 // WriteStatement writes the statement of request as of head. After an error, the output lacks its end. If it can
