@@ -30,7 +30,7 @@ The objection to a second outbox was that one offline block stops the successor 
 and the error names the block. Going ahead without it was rejected, because that is the double payment. A dated payment is no copy of an undated one, so it waits for at most the first 10 s.
 
 The range doubles up to 128 blocks while each link points just below it, and is one block otherwise. The outcome of a reservation comes from the predecessor's own outcome record, which is in the same chain.
-Beside replicas of v0.5.0, which lack the query, payments go ahead as before, and the gateway asks again each minute.
+Beside replicas of v0.5.0, which lack the query, payments go ahead as before until version 6 is active, and the gateway asks again each second ([W3741](bugs/w3741-successor-after-the-upgrade.md)).
 
 A lost disk, or a key rotation while the gateway is stopped, needs the blocks again. These ways around that were examined on paper.
 

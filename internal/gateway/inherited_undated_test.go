@@ -80,6 +80,7 @@ func TestOnlyADatedPaymentBypassesAnOfflineUndatedPaymentOfAPredecessor(t *testi
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Repeated, true)
 }
 
+// W3741
 func TestSuccessorPaysBesideReplicasThatLackTheQueryForUndatedPayments(t *testing.T) {
 	cluster := newScriptedClusterOfVersion(t, protocol.Version5)
 	old := newPayment("old", "1")
@@ -90,6 +91,18 @@ func TestSuccessorPaysBesideReplicasThatLackTheQueryForUndatedPayments(t *testin
 	successor.requireSettled(newSuccessorPayment("own"))
 	cluster.lacksUndatedQuery.Store(false)
 	predecessors := successor.gateway.returns.Predecessors
-	require.WaitUntil(t, 2*time.Minute, "the gateway asks again", func() bool { return len(predecessors.ListUnexpired(payment.CurrentDay)) == 1 })
+	require.WaitUntil(t, 30*time.Second, "the gateway asks again", func() bool { return len(predecessors.ListUnexpired(payment.CurrentDay)) == 1 })
 	successor.requireOutcomes("repeated", old)
+}
+
+func TestNoReplicaOfVersion6CanWaiveTheUndatedPayments(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version6)
+	old := newPayment("old", "1")
+	cluster.startPayer().requireSettled(old)
+	cluster.advanceDays(windowDays + 1)
+	cluster.lacksUndatedQuery.Store(true)
+	successor := cluster.startSuccessor()
+	successor.requireError(http.MethodPost, "/v1/payments?timeout_ms=500", old, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "undated payments of former member 0")
+	cluster.lacksUndatedQuery.Store(false)
+	successor.requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
 }

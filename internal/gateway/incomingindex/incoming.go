@@ -75,6 +75,8 @@ type Index struct {
 	undated *Index
 	// isEmpty means that an index of undated payments has nothing to read.
 	isEmpty atomic.Bool
+	// isQueryUnsupported means that replicas of v0.5.0 have answered the latest query for the last undated record.
+	isQueryUnsupported atomic.Bool
 	// These fields are used only by Run.
 	readErrorTimeout time.Duration
 	encoder          recordEncoder
@@ -106,7 +108,7 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 		x.target = max(x.target, last)
 		store, cursor, advanced := x.store, x.cursor, x.advanced
 		x.mutex.Unlock()
-		if cursor >= last {
+		if cursor >= last || store != nil && x.isWaived() {
 			return store, nil
 		}
 		wait.Notify(x.demands)
@@ -244,7 +246,7 @@ func (x *Index) getStepInterval() time.Duration {
 	if x.retirement != 0 && x.cursor >= x.retirement {
 		return time.Minute
 	}
-	if x.store != nil && x.failure == nil {
+	if x.store != nil && x.failure == nil && !x.isQueryUnsupported.Load() {
 		return idleInterval/2 + rand.N(idleInterval)
 	}
 	return followInterval

@@ -75,7 +75,7 @@ func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
 		if day := index.retirementDay.Load(); day == nil || *day >= cutoff {
 			unexpired = append(unexpired, index)
 		}
-		if !index.undated.isEmpty.Load() {
+		if !index.undated.isEmpty.Load() && !index.undated.isWaived() {
 			unexpired = append(unexpired, index.undated)
 		}
 	}

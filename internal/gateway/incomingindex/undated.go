@@ -37,7 +37,10 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 		if last, err = x.queryLastUndated(ctx); err != nil {
 			return err
 		}
-		// The state keeps no cursor yet, so that the next step asks replicas that may have been upgraded.
+		if x.isQueryUnsupported.Load() {
+			x.publishStore(x.store, 0) // This wakes the lookups that isWaived releases.
+			return nil
+		}
 		x.publishStore(x.store, x.retirement-last)
 		x.isEmpty.Store(last == 0)
 	}
@@ -81,7 +84,14 @@ func (p *Predecessors) FindOfflineBlock(ctx context.Context) protocol.Sequence {
 	return 0
 }
 
+// isWaived reports whether payments go ahead without the index, because replicas of v0.5.0 cannot say where it begins. None of
+// those runs under protocol version 6.
+func (x *Index) isWaived() bool {
+	return x.isQueryUnsupported.Load() && x.Reader.GetEpochs().Latest().Version < protocol.Version6
+}
+
 // queryLastUndated returns a block after which the former member has no undated record, or 0 if there is none to read.
+// It sets isQueryUnsupported.
 func (x *Index) queryLastUndated(ctx context.Context) (protocol.Sequence, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -91,9 +101,8 @@ func (x *Index) queryLastUndated(ctx context.Context) (protocol.Sequence, error)
 		return 0, err
 	}
 	result, err := payment.DecodeResult(answer)
-	// Replicas of v0.5.0 lack the query, and payments must go on beside them.
-	isUnsupported := result.Reason == payment.ReasonMalformed && x.Reader.GetEpochs().Latest().Version < protocol.Version6
-	if err == nil && result.Reason != payment.ReasonNone && !isUnsupported {
+	x.isQueryUnsupported.Store(result.Reason == payment.ReasonMalformed)
+	if err == nil && result.Reason != payment.ReasonNone && !x.isWaived() {
 		err = fmt.Errorf("the query for the undated payments of former member %d has the reason %s", x.Identity.Member, result.Reason)
 	}
 	return min(protocol.Sequence(result.LastSequence), x.retirement), err
