@@ -20,7 +20,8 @@ func newPruneCommand() *cobra.Command {
 		Short: "Delete archived history from the log",
 		Long: `Delete the log's copy of blocks that DIR/archive holds, after verifying those files against the log.
 The newest history stays, so that members who were away can backfill from this replica, and so does
-everything that a restart needs. The replica may be running.
+everything that a restart needs. The replica may be running. With an archive in S3, the command first
+waits a minute for the service to sync.
 
 A replica that lacks history which all of its peers have pruned uses the same command: copy another
 member's archive files into DIR/archive first, without overwriting any (cp -n).`,

@@ -68,7 +68,7 @@ func (s *server) runRetention(ctx context.Context) {
 	retention.RunService(ctx, retention.ServiceConfig{
 		Log: s.node.Load().Store(), Archive: s.archive.Archive, Genesis: s.archive.stored.Genesis, Self: s.identity.Self,
 		KeepBytes: s.directory.Settings.History.GetKeepBytes(), IsLogFull: &s.archive.isLogFull, Health: s.Health, Logger: s.Logger,
-		OfflineThrough: s.archive.stored.OfflineThrough, ShouldDelayPruning: s.shouldDelayPruning,
+		OfflineThrough: s.archive.stored.OfflineThrough, DelaysPruning: s.archive.stored.DelaysPruning, HasSpareSpace: s.hasSpareSpace,
 		HasCaughtUp: func() bool { return s.getNodeStatus().State == node.StateActive },
 	})
 }

@@ -2,12 +2,11 @@ package server
 
 import "golang.org/x/sys/unix"
 
-// pruneDelayReserve is the free disk space in bytes below which pruning does not wait for an S3 service to sync.
+// pruneDelayReserve is the free disk space in bytes below which the backfill waits while pruning waits for an S3 service to sync.
 const pruneDelayReserve = 4 << 30
 
-// shouldDelayPruning is true for S3, which has no request to sync an object, while the disk has room for the delay.
-func (s *server) shouldDelayPruning() bool {
-	return s.directory.Settings.History.S3 != nil && hasFreeSpace(s.directory.GetStorePath(), pruneDelayReserve)
+func (s *server) hasSpareSpace() bool {
+	return hasFreeSpace(s.directory.GetStorePath(), pruneDelayReserve)
 }
 
 // hasFreeSpace reports whether the file system of path is known to have at least byteCount bytes available.

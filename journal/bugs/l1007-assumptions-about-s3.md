@@ -11,6 +11,6 @@
 `x-amz-request-id` was rejected as the mark of a real response, because compatible services need not send it.
 
 **Durability cannot be tested** through the API, so the manual states it as a requirement. Waiting a minute between upload and pruning would cover Linux's write-back, but proves nothing,
-and would stop `prune` directly after `archive`. [That delay was added later](l1007-prune-delay.md), for automatic pruning only.
+and would stop `prune` directly after `archive`. [That delay was added later](l1007-prune-delay.md).
 
 The tests use mocks and SeaweedFS on loopback. Nothing was run against AWS.

@@ -25,6 +25,8 @@ type Replica struct {
 	OfflineThrough protocol.Sequence
 	// HasLogLimit is set if the replica archives and prunes by itself.
 	HasLogLimit bool
+	// DelaysPruning keeps blocks in the log for pruneDelay after they were archived, because Archive cannot be made to sync.
+	DelaysPruning bool
 }
 
 // openStore reads the log again if it looks damaged, as it does when a running replica's write
@@ -155,6 +157,9 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 	if len(m.archive.ListVerifiedRanges().Union(m.log.ListPrunedRanges())) == 0 && (defect != nil || len(m.listAbsentRanges(listed)) == 0) {
 		return report, cmp.Or(addRemedy(defect), errors.New("the archive holds none of this replica's history; only archived history can be pruned"))
 	}
+	if err := r.waitForDurability(ctx, m, keepBytes); err != nil {
+		return report, err
+	}
 	initialPrunedCount := m.log.ListPrunedRanges().Count()
 	for hasReadFile := true; hasReadFile; {
 		var gapDefect error
@@ -188,7 +193,10 @@ func (r *Replica) PruneLog(ctx context.Context, keepBytes int64) (report PruneRe
 			break
 		}
 		rechecked = rechecked.Union(changed)
-		if defect, err = m.verifyNewFiles(ctx); err != nil {
+		if defect, err = m.verifyNewFiles(ctx); err == nil {
+			err = r.waitForDurability(ctx, m, keepBytes)
+		}
+		if err != nil {
 			break
 		}
 	}

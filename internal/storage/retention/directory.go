@@ -30,6 +30,7 @@ func NewReplica(directory *config.Directory) (*Replica, error) {
 			return nil, fmt.Errorf("history.s3: %w", err)
 		}
 		replica.Archive = store
+		replica.DelaysPruning = true
 	}
 	return replica, nil
 }

@@ -78,7 +78,11 @@ func (s *service) getPruningThreshold() int64 {
 }
 
 func (s *service) reportExcess(current excess) {
-	s.IsLogFull.Store(len(current.ranges.Subtract(s.listDelayedRanges())) > 0)
+	blocking := current.ranges
+	if s.DelaysPruning && s.HasSpareSpace() {
+		blocking = blocking.Subtract(s.listDelayedRanges())
+	}
+	s.IsLogFull.Store(len(blocking) > 0)
 	var overLimit error
 	if current.size > s.KeepBytes {
 		overLimit = fmt.Errorf("the log takes %d MiB, expected at most %d; %d of its excess blocks wait for a slow, failing or locked archive, and a restart needs the others",

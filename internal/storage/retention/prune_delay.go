@@ -1,11 +1,13 @@
 package retention
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/storage"
+	"mirova.example/viewsync/internal/support/wait"
 )
 
 // pruneDelay is the time for which a store may hold a file only in memory. Linux writes dirty pages back after 30 to 35 s.
@@ -44,11 +46,9 @@ func (r *recentFiles) forgetRanges(ranges storage.Ranges) { r.readable = r.reada
 
 // updateDelayedRanges decides which archived sequences stay in the log for now.
 func (s *service) updateDelayedRanges() {
-	delayed := s.recentFiles.updateRanges(s.archive.ListRanges())
-	if s.ShouldDelayPruning == nil || !s.ShouldDelayPruning() {
-		delayed = nil
+	if s.DelaysPruning {
+		s.recentFiles.delayed.Store(new(s.recentFiles.updateRanges(s.archive.ListRanges())))
 	}
-	s.recentFiles.delayed.Store(&delayed)
 }
 
 func (s *service) listDelayedRanges() storage.Ranges {
@@ -56,4 +56,17 @@ func (s *service) listDelayedRanges() storage.Ranges {
 		return *delayed
 	}
 	return nil
+}
+
+// waitForDurability returns once the files that hold the excess over keepBytes have been readable for pruneDelay.
+// A command does not know when they were uploaded. The check before pruning then reads each again.
+func (r *Replica) waitForDurability(ctx context.Context, m manager, keepBytes int64) error {
+	if !r.DelaysPruning {
+		return nil
+	}
+	current, err := m.findExcess(keepBytes)
+	if err != nil || len(current.ranges.Intersect(m.archive.ListRanges())) == 0 {
+		return err
+	}
+	return wait.Sleep(ctx, pruneDelay)
 }

@@ -6,16 +6,19 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/retention"
 	"mirova.example/viewsync/internal/testing/chaintest"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// startDelayedService starts a service that delays pruning until isDiskLow is set.
+// startDelayedService starts a service that delays pruning.
 func startDelayedService(t *testing.T, replica *chaintest.Replica) (_ *runningService, isDiskLow *atomic.Bool) {
 	isDiskLow = &atomic.Bool{}
 	return startService(t, replica, testKeepBytes, func(config *retention.ServiceConfig) {
-		config.ShouldDelayPruning = func() bool { return !isDiskLow.Load() }
+		config.DelaysPruning = true
+		config.HasSpareSpace = func() bool { return !isDiskLow.Load() }
 	}), isDiskLow
 }
 
@@ -39,12 +42,16 @@ func TestPruningWaitsAMinuteAfterTheUpload(t *testing.T) {
 	})
 }
 
-func TestLowDiskSpaceEndsThePruneDelay(t *testing.T) {
+func TestLowDiskSpacePausesTheBackfillAndKeepsThePruneDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		service, isDiskLow := startWithBacklog(t)
 		isDiskLow.Store(true)
 		advanceTime(time.Second)
+		require.Equal(t, service.Log.PrunedThrough(), 0)
+		require.Equal(t, service.isLogFull.Load(), true)
+		advanceTime(10 * time.Second)
 		service.requireLogWithinLimit(t)
+		require.Equal(t, service.isLogFull.Load(), false)
 	})
 }
 
@@ -71,5 +78,40 @@ func TestFileThatIsLostDuringThePruneDelayIsArchivedAgain(t *testing.T) {
 		advanceTime(2 * time.Minute)
 		service.requireLogWithinLimit(t)
 		require.NoError(t, service.history.Archive.CheckRanges(t.Context(), service.Log.ListPrunedRanges()))
+	})
+}
+
+func TestPruneCommandWaitsAMinuteAndKeepsTheBlocksOfALostFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chain := chaintest.NewStandard(t, 1)
+		replica := chain.StartReplica(t, chain.Steps)
+		replica.DelaysPruning = true
+		files := replica.ExportAll(t)
+		startTime := time.Now()
+		requirePrunedThrough(t, replica, 1<<30, 0, "size to keep")
+		require.Equal(t, time.Since(startTime) < time.Second, true)
+
+		time.AfterFunc(50*time.Second, func() { require.NoError(t, replica.ArchiveDisk.Remove(files[0].GetFileName())) })
+		_, err := replica.PruneLog(t.Context(), 0)
+		require.ErrorIs(t, err, archive.ErrUnreadable)
+		require.NoError(t, replica.Log.LoadPruneMark())
+		require.Equal(t, replica.Log.PrunedThrough(), 0)
+
+		replica.ExportAll(t)
+		requirePrunedThrough(t, replica, 0, 39, "restart")
+	})
+}
+
+func TestFileThatIsLostAfterThePruneDelayLosesNoHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, _ := startWithBacklog(t)
+		advanceTime(11 * time.Second)
+		require.NoError(t, service.history.Archive.CheckRanges(t.Context(), service.Log.ListPrunedRanges()))
+		files, err := service.history.Archive.ListFiles(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, service.ArchiveDisk.Remove(files[0].GetFileName()))
+		advanceTime(time.Minute)
+		err = service.history.Archive.CheckRanges(t.Context(), service.Log.ListPrunedRanges())
+		knownbug.ExpectFailure(t, "L1007", func(t testing.TB) { require.NoError(t, err) })
 	})
 }

@@ -55,8 +55,10 @@ type ServiceConfig struct {
 	OfflineThrough protocol.Sequence
 	// IsLogFull is set while the log is at its limit and archiving is behind. The backfill then waits.
 	IsLogFull *atomic.Bool
-	// ShouldDelayPruning reports whether blocks stay in the log for pruneDelay after they were archived. It may be nil.
-	ShouldDelayPruning func() bool
+	// DelaysPruning is Replica.DelaysPruning.
+	DelaysPruning bool
+	// HasSpareSpace reports whether the disk has room for a backfill during pruneDelay. Only DelaysPruning needs it.
+	HasSpareSpace func() bool
 	// HasCaughtUp reports whether the replica is in touch with its peers and current, so that it can backfill.
 	HasCaughtUp func() bool
 	Health      *health.Registry
