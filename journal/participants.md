@@ -10,7 +10,7 @@ The goal: 1,000 member firms, of which tens run a replica. [The manual](../docs/
 | Numbers | One range: from 1,024, or directly after the replicas in a cluster from `init --participants` | The core indexes arrays by member and keeps its 1,024. Dense numbers would need placeholders in the configuration, and a translation would touch every result. Generated accounts belong to member i mod n, so a trial cluster needs dense numbers, and admits no replica instead |
 | Key numbers | Two fixed ones each, from 8,192; a rotation resets the sessions and the fence | Numbers have 2 bytes. An envelope adds the generation |
 | Who checks a signature | A request carries its public key, under its digest. PREPARE checks the signature, and execution that the key is in force | A vote then needs no executed state. A run of requests under one signature has one public key |
-| Key proofs at admission | Only the proposer's command verifies them | 500 applicants would cost 1,500 verifications in one block. A key is never admitted twice, so a stolen public key only blocks its owner's admission |
+| Key proofs at admission | The proposer's command verifies them, and [from version 6](bugs/x2028-foreign-key-admitted.md) the ledger at the decision | 500 applicants cost 1,500 verifications in one block, which no single voter may cause |
 | Lanes | No lane of their own: all share one quota in each origin's lane, and a queue of their own before it | Headers and the mempool do not grow. A flood of participants slows only participants, in equal turns |
 | Completeness of incoming payments | Links in the results, and f+1 digests of each page | The plan was a count and digest of incoming records in the ledger. That hashes each payment twice, and a replica would still need an index to find the blocks. The links are the index, cost 3 to 5 bytes each, and work on archived blocks. The result chain covers them |
 | Day totals | Linear: a participant against the rest, and all participants as one member | Pairs grow with the square: a million a day at 1,000 members. A participant gets its bilateral figures from its statement |

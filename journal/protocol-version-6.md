@@ -10,7 +10,8 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 | A cancellation is undated | [W2002](bugs/w2002-cancelled-id-expires.md) |
 | An envelope must be for the payee's latest key | [X3103](bugs/x3103-ledger-accepts-retired-key.md) |
 | A participant learns nothing about fundings, and a query lists digests of accounts | [X3104](bugs/x3104-fundings-and-colliding-iban.md) |
-| A participant's gateway key uses up no attempt of a rotation | [X3108](bugs/x3108-gateway-key-blocks-rotation.md) |
+| A rotation has a reserve of tokens, which no client or gateway key can use up | [X3108](bugs/x3108-gateway-key-blocks-rotation.md) |
+| An admission of participants carries their key proofs | [X2028](bugs/x2028-foreign-key-admitted.md) |
 | Links are masked | [W1790](bugs/w1790-link-shows-a-block.md) |
 | A deadline may be 70 s after block time | [W3014](bugs/w3014-deadlines-and-block-time.md) |
 | A new owner releases inherited reservations, and the ledger those whose record has expired | [H3206](bugs/h3206-inherited-reservation.md) |

@@ -7,7 +7,6 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/membership"
 )
@@ -17,17 +16,18 @@ func TestFaultyVoterCannotHaveAnotherFirmsKeyAdmitted(t *testing.T) {
 	victim := createParticipantKeys(t, "victim")
 	stolen, err := config.LoadDescriptor(victim.getDescriptorPath())
 	require.NoError(t, err)
-	forged, err := config.LoadDescriptor(createParticipantKeys(t, "forged").getDescriptorPath())
+	forged := &governance.Change{Kind: governance.KindAddParticipants}
+	proofs, err := membership.LoadApplicant(forged, createParticipantKeys(t, "forged").getDescriptorPath(), protocol.MaxVersion)
 	require.NoError(t, err)
-	forged.GatewayKey = stolen.GatewayKey
+	forged.Applicants[0].Keys.Clients[protocol.GatewayKeySlot] = stolen.ToApplicant().Keys.Clients[protocol.GatewayKeySlot]
 	faulty, err := membership.Open(ctx, c.getPath(3))
 	require.NoError(t, err)
 	defer faulty.Close()
-	id, err := faulty.Propose(ctx, &governance.Change{Kind: governance.KindAddParticipants, Applicants: []protocol.Applicant{forged.ToApplicant()}}, time.Hour)
+	id, err := faulty.Propose(ctx, forged, time.Hour, proofs...)
 	require.NoError(t, err)
 	for voter := range 2 {
 		runViewsync(t, c.getArguments(voter, "members approve "+id.String())...)
 	}
 	result := runViewsync(t, c.getArguments(0, "members propose add-participants "+victim.getDescriptorPath())...)
-	knownbug.ExpectFailure(t, "X2028", func(t testing.TB) { require.Equal(t, result.exitCode, 0) })
+	require.Equal(t, result.exitCode, 0)
 }

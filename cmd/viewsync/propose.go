@@ -98,9 +98,11 @@ func (s proposalSyntax) parseChange(arguments []string, version protocol.Version
 				return nil, nil, err
 			}
 		case "DESCRIPTOR...":
-			if err := membership.LoadApplicant(change, argument); err != nil {
+			proofs, err := membership.LoadApplicant(change, argument, version)
+			if err != nil {
 				return nil, nil, err
 			}
+			keyProofs = append(keyProofs, proofs...)
 		default:
 			change.Words = append(change.Words, argument)
 		}

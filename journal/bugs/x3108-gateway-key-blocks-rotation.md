@@ -3,9 +3,20 @@
 An independent test of participants submitted an unsigned rotation twice a second with only `gateway.key`. All 26 runs of `keys rotate` then failed, and the leaked key kept paying.
 
 Each attempt took a token from the participant's budget of one a minute, before its signature was checked. Checking first would let a participant make every replica verify signatures without a limit.
-In protocol version 6, an attempt under the gateway key is refused before it takes a token. Every release rotates under `client.key`.
+The same held for a leaked `client.key`, and for either key of a member with a replica, at 50 actions a second.
 
-A leaked `client.key` can still obstruct a rotation. So can, by the code, either key of a member with a replica, at 50 actions a second: the core does not know which of its keys is the gateway's.
-The manual's remedy for those is a suspension by the other voters.
+**Fix.** In protocol version 6, a rotation with three new keys and four signatures may use a second burst of the member's tokens, and takes none unless the authority has signed it.
+Every other action is charged first as before, and cannot reach that reserve. Forged rotations are then limited only by the member's quota, and their weight pays for the one signature check.
 
-Test: `TestGatewayKeyUsesUpNoAttemptOfARotationFromVersion6`.
+| Attempt | Result |
+|---|---|
+| Refuse a participant's gateway key before it takes a token | It was the first fix, and left the other three cases |
+| Check the first signature of every action before the rate limit | A flood of authorized actions cost twice as much as before, up to 16 times as much as transfers |
+| Charge no action that lacks the authority's signature | The shortest such action cost 14.5 times as much as transfers, against a bound of 10 |
+
+**Cost.** `BenchmarkCostPerWeight` has the load `unauthorized rotation`, which takes 8.3 to 9.3 times as long as transfers of equal weight.
+
+**What remains.** The holder of a leaked key is the member for every limit of the [client port](../../docs/internals/client.md#replica-limits), and can hold all of its connections.
+With `client.key` it can also close or fill the session that carries the rotation. The manual's remedy for those is a suspension by the other voters.
+
+**Tests.** Those of `internal/core/governance/rotationbudget_test.go`, which were expected to fail.

@@ -48,13 +48,41 @@ func (a *Action) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &a.Lifetime)
 	c.Fixed(a.Proposal[:])
 	c.Bool(&a.IsWithdrawal)
-	protocol.ListFunc(c, &a.Signatures, 2+maxClientKeyCount, func(signature *protocol.Signature) { c.Fixed(signature[:]) })
+	codeSignatures(c, &a.Signatures, 1+MaxKeyProofCount)
 	if a.Change != nil && a.Change.Kind == KindAddParticipants {
 		a.Change.codeTrailingApplicants(c)
 	}
 	if a.Authorization != nil || c.HasInput() {
 		protocol.Pointer(c, &a.Authorization)
 	}
+}
+
+func codeSignatures(c *protocol.Codec, signatures *[]protocol.Signature, maxCount int) {
+	protocol.ListFunc(c, signatures, maxCount, func(signature *protocol.Signature) { c.Fixed(signature[:]) })
+}
+
+// existsInVersion reports whether the protocol version of context has the encoding of a decoded action.
+func (a *Action) existsInVersion(context Context) bool {
+	if !context.hasVersion5() && (a.Change.countApplicants() > 0 || a.Authorization != nil) {
+		return false
+	}
+	return len(a.Signatures) <= 2+maxClientKeyCount || a.hasApplicantProofs(context)
+}
+
+func (a *Action) hasApplicantProofs(context Context) bool {
+	return context.hasVersion6() && a.Change.countApplicants() > 0
+}
+
+// countTokens returns the cost of executing the action, in signature checks.
+func (a *Action) countTokens(context Context) int {
+	count := 1 + a.Change.countApplicants()/applicantsPerToken
+	if !a.hasApplicantProofs(context) {
+		count += max(0, len(a.Signatures)-1)
+	}
+	if a.Authorization != nil {
+		count++
+	}
+	return count
 }
 
 // Slot names the request that carries an action. It executes once, so a signed action cannot be replayed.
@@ -78,34 +106,28 @@ func (a *Action) Sign(committee *protocol.Committee, slot Slot, signers ...signi
 	}
 }
 
-// isAuthorized checks the signatures of authority, the replica key of the member of slot, and of a rotation's new keys.
-func (a *Action) isAuthorized(committee *protocol.Committee, authority signing.PublicKey, slot Slot) bool {
-	if len(a.Signatures) == 0 {
-		return false
-	}
-	own := signing.Check{Key: authority, Digest: a.getStatement(committee, slot), Signature: a.Signatures[0]}
+func (a *Action) isSignedBy(committee *protocol.Committee, authority signing.PublicKey, statement signing.Digest) bool {
+	return len(a.Signatures) > 0 && committee.Verifier.Verify(signing.Check{Key: authority, Digest: statement, Signature: a.Signatures[0]})
+}
+
+// hasValidFurtherSignatures checks the signatures that follow that of isSignedBy, apart from key proofs.
+func (a *Action) hasValidFurtherSignatures(committee *protocol.Committee, statement signing.Digest) bool {
+	further := a.Signatures[1:]
 	if a.Change != nil && a.Change.Kind == KindRotate {
-		checks := a.listNewKeyChecks(own.Digest)
-		return checks != nil && committee.Verifier.Verify(append(checks, own)...)
+		keys := a.Change.ListNewKeys()
+		return len(further) == len(keys) && committee.Verifier.Verify(appendKeyChecks(nil, keys, statement, further)...)
 	}
-	return (len(a.Signatures) == 1 || a.Change != nil && a.Change.NeedsKeyProofs(committee.Version)) && committee.Verifier.Verify(own)
+	return len(further) == 0 || a.Change != nil && a.Change.NeedsKeyProofs(committee.Version)
 }
 
-func (a *Action) provesNewKeys(verifier signing.Verifier) bool {
-	checks := a.listNewKeyChecks(protocol.GetPossessionStatement(a.Change.ListNewKeys()))
-	return checks != nil && verifier.Verify(checks...)
-}
-
-// listNewKeyChecks returns nil unless the member's signature is followed by exactly one for each new key.
-func (a *Action) listNewKeyChecks(statement signing.Digest) (checks []signing.Check) {
-	keys := a.Change.ListNewKeys()
-	if len(a.Signatures) != 1+len(keys) {
+// decodeAction returns nil if request is malformed in the protocol version of context.
+func decodeAction(context Context, request *protocol.Request) *Action {
+	action := &Action{}
+	instruction, _, _ := protocol.CutItem(request.Payload)
+	if protocol.Decode(instruction, action) != nil || !action.existsInVersion(context) {
 		return nil
 	}
-	for index, key := range keys {
-		checks = append(checks, signing.Check{Key: key, Digest: statement, Signature: a.Signatures[1+index], IsKeyUnlisted: true})
-	}
-	return checks
+	return action
 }
 
 // Refusal says why an action had no effect. Results hold no text, so builds may word it differently.

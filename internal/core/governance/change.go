@@ -75,8 +75,11 @@ func (h *Change) Code(c *protocol.Codec) {
 func (h *Change) NeedsVote() bool { return h.Kind != KindRotate && h.Kind != KindAnnounce }
 
 // NeedsKeyProofs reports whether a proposal of the change must carry the signature of
-// protocol.GetPossessionStatement by each of ListNewKeys.
+// protocol.GetPossessionStatement by each key of ListKeySets.
 func (h *Change) NeedsKeyProofs(version protocol.Version) bool {
+	if h.Kind == KindAddParticipants {
+		return version >= protocol.Version6
+	}
 	if h.setsOfflineKey(version) {
 		return h.Entry.ReplicaKey != signing.PublicKey{}
 	}

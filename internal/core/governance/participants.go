@@ -161,30 +161,21 @@ func (s *State) applyParticipantChange(context Context, change *Change) protocol
 	return 0
 }
 
-// executeRotation executes the only action that a participant may take. The key of request is in force.
-func (s *State) executeRotation(context Context, request *protocol.Request, action *Action, isMalformed bool) Result {
-	index, keySlot := request.Key.LocateParticipant()
-	entries := s.participants.ListEntries()
-	var remaining budget
-	if index < len(s.participantBudgets) {
-		remaining = s.participantBudgets[index]
-	}
+// executeRotation executes the only action that a participant may take. The key of request is in force, and action is from decodeAction.
+func (s *State) executeRotation(context Context, request *protocol.Request, action *Action) Result {
 	switch {
-	case isMalformed:
+	case action == nil:
 		return Result{Refusal: RefusalMalformed}
 	case action.Change == nil || action.Change.Kind != KindRotate:
 		return Result{Refusal: RefusalNotVoter}
-	case keySlot == protocol.GatewayKeySlot && context.Committee.Version >= protocol.Version6:
-		// The holder of a leaked gateway key must not use up the attempts of the client key.
-		return Result{Refusal: RefusalUnauthorized}
-	case !takeToken(&remaining.actions, context.Time, rotationAttemptInterval, rotationAttemptBurst):
-		return Result{Refusal: RefusalRateLimit}
 	}
-	s.participantBudgets = slices.Concat(s.participantBudgets, make([]budget, len(entries)-len(s.participantBudgets)))
-	s.participantBudgets[index] = remaining
-	isOwn := action.Change.Member == context.Committee.GetKeyOwner(request.Key)
-	switch {
-	case !isOwn || !action.isAuthorized(context.Committee, entries[index].GetLatestKeys().Authority, Slot{request.Key, request.Session, request.Number}):
+	index, _ := request.Key.LocateParticipant()
+	entries := s.participants.ListEntries()
+	limit := actionLimit{&s.participantBudgets, index, len(entries), rotationAttemptInterval, rotationAttemptBurst}
+	switch refusal := authorizeAction(context, request, action, entries[index].GetLatestKeys().Authority, limit, 1); {
+	case refusal != RefusalNone:
+		return Result{Refusal: refusal}
+	case action.Change.Member != context.Committee.GetKeyOwner(request.Key):
 		return Result{Refusal: RefusalUnauthorized}
 	case s.validateParticipantChange(context, action.Change) != nil:
 		return Result{Refusal: RefusalInvalid}

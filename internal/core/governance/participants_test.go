@@ -118,26 +118,14 @@ func TestParticipantRotatesOnlyItsOwnKeysWithItsAuthority(t *testing.T) {
 
 	reuse := f.newKeyChange(KindRotate, firstParticipant)
 	reuse.ClientKeys[1] = keys.Clients[1]
-	require.Equal(t, f.executeAsParticipant(rotation.Entry.ReplicaKey, reuse), RefusalInvalid)
+	// Two attempts had the authority's signature.
+	for range 2*rotationAttemptBurst - 2 {
+		require.Equal(t, f.executeAsParticipant(rotation.Entry.ReplicaKey, reuse), RefusalInvalid)
+	}
 	next := f.newKeyChange(KindRotate, firstParticipant)
 	require.Equal(t, f.executeAsParticipant(rotation.Entry.ReplicaKey, next), RefusalRateLimit)
 	f.advanceTime(time.Minute)
 	require.Equal(t, f.executeAsParticipant(rotation.Entry.ReplicaKey, next), RefusalNone)
-}
-
-func TestGatewayKeyUsesUpNoAttemptOfARotationFromVersion6(t *testing.T) {
-	for version, expected := range map[protocol.Version]Refusal{protocol.Version5: RefusalRateLimit, protocol.Version6: RefusalNone} {
-		f, _ := newParticipantFixture(t)
-		f.context.Committee.Version = version
-		admission := f.newAdmission(1)
-		f.proposeChange(admission, 0, 1, 2, 3)
-		keys, rotation := admission.Applicants[0].Keys, f.newKeyChange(KindRotate, firstParticipant)
-		for range rotationAttemptBurst {
-			refusal := f.executeWithKey(protocol.GetParticipantKey(0, protocol.GatewayKeySlot), keys.Clients[protocol.GatewayKeySlot], rotation)
-			require.Equal(t, refusal, RefusalUnauthorized)
-		}
-		require.Equal(t, f.executeAsParticipant(keys.Authority, rotation), expected)
-	}
 }
 
 func TestClusterWithGenesisParticipantsAdmitsNoReplica(t *testing.T) {

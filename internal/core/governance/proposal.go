@@ -52,6 +52,8 @@ type Proposal struct {
 	isSuperseded bool
 	// replacement is the one that a KindPromote completes, or nil. State.Code codes this field.
 	replacement *replacement
+	// applicantProofs holds the unverified key proofs of an open KindAddParticipants, from version 6 on. State.Code codes this field.
+	applicantProofs []protocol.Signature
 	// candidate caches NewCandidate for a pending proposal. It may be that of an earlier epoch.
 	candidate *protocol.Candidate
 }

@@ -4,39 +4,44 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-func TestLeakedClientKeyOfAParticipantDoesNotDelayItsRotation(t *testing.T) {
-	rotateAfterAttempts := func(attemptCount int) Refusal {
-		f, _ := newParticipantFixture(t)
-		admission := f.newAdmission(1)
-		f.proposeChange(admission, 0, 1, 2, 3)
-		keys, rotation := admission.Applicants[0].Keys, f.newKeyChange(KindRotate, firstParticipant)
-		for range attemptCount {
-			require.Equal(t, f.executeAsParticipant(keys.Clients[0], rotation), RefusalUnauthorized)
+// refusalsAfterAFlood is the outcome of a rotation, by protocol version, after unauthorized actions of the same member.
+var refusalsAfterAFlood = map[protocol.Version]Refusal{protocol.Version5: RefusalRateLimit, protocol.Version6: RefusalNone}
+
+func TestLeakedKeyOfAParticipantDoesNotDelayItsRotationFromVersion6(t *testing.T) {
+	for version, expected := range refusalsAfterAFlood {
+		for keySlot := range protocol.KeysPerParticipant {
+			f, _ := newParticipantFixture(t)
+			f.context.Committee.Version = version
+			admission := f.newAdmission(1)
+			f.proposeChange(admission, 0, 1, 2, 3)
+			keys, rotation := admission.Applicants[0].Keys, f.newKeyChange(KindRotate, firstParticipant)
+			incomplete := &Change{Kind: KindRotate, Member: firstParticipant, Entry: rotation.Entry}
+			for range 4 * rotationAttemptBurst {
+				for _, change := range []*Change{rotation, incomplete} {
+					refusal := f.executeWithKey(protocol.GetParticipantKey(0, keySlot), keys.Clients[keySlot], change)
+					require.Equal(t, refusal == RefusalUnauthorized || refusal == RefusalRateLimit, true)
+				}
+			}
+			require.Equal(t, f.executeAsParticipant(keys.Authority, rotation), expected)
 		}
-		return f.executeAsParticipant(keys.Authority, rotation)
 	}
-	require.Equal(t, rotateAfterAttempts(rotationAttemptBurst-1), RefusalNone)
-	refusal := rotateAfterAttempts(rotationAttemptBurst)
-	knownbug.ExpectFailure(t, "X3108", func(t testing.TB) { require.NoError(t, (&Result{Refusal: refusal}).Err()) })
 }
 
-func TestLeakedClientKeyOfAVoterDoesNotDelayItsRotation(t *testing.T) {
-	f := newFixture(t)
-	executeAction := func(action *Action) Result {
-		slot := f.getNextSlot(0)
-		request := &protocol.Request{Key: slot.Key, Session: slot.Session, Number: slot.Number, Payload: protocol.AppendItem(nil, protocol.Encode(action))}
-		return f.state.ExecuteRequest(f.context, request)
+func TestLeakedKeyOfAVoterDoesNotDelayItsRotationFromVersion6(t *testing.T) {
+	for version, expected := range refusalsAfterAFlood {
+		f := newFixture(t)
+		f.context.Committee.Version = version
+		rotation := f.newKeyChange(KindRotate, 0)
+		forged := &Action{Change: rotation, Signatures: make([]protocol.Signature, 2+maxClientKeyCount)}
+		for range 2 * actionBurst {
+			for _, instruction := range [][]byte{{1}, protocol.Encode(&Action{}), protocol.Encode(forged)} {
+				request := &protocol.Request{Key: f.getNextSlot(0).Key, Payload: protocol.AppendItem(nil, instruction)}
+				require.Equal(t, f.state.ExecuteRequest(f.context, request).Refusal == RefusalNone, false)
+			}
+		}
+		f.requireRefusal(0, Action{Change: rotation}, expected)
 	}
-	rotation := f.signAction(0, Action{Change: f.newChange(KindRotate, 0)})
-	for range actionBurst {
-		require.Equal(t, executeAction(&Action{}).Refusal, RefusalUnauthorized)
-	}
-	obstructed := executeAction(rotation)
-	f.context.Time += protocol.Timestamp(actionBurst * actionInterval)
-	require.Equal(t, executeAction(rotation).Refusal, RefusalNone)
-	knownbug.ExpectFailure(t, "X3108", func(t testing.TB) { require.NoError(t, obstructed.Err()) })
 }

@@ -48,6 +48,8 @@ func (c Context) hasVersion3() bool { return c.Committee.Version >= protocol.Ver
 
 func (c Context) hasVersion5() bool { return c.Committee.Version >= protocol.Version5 }
 
+func (c Context) hasVersion6() bool { return c.Committee.Version >= protocol.Version6 }
+
 func (c Context) hasVersion4() bool { return c.Committee.Version >= protocol.Version4 }
 
 // State holds the proposals that have not expired. The zero value is the state at genesis. Its methods
@@ -97,6 +99,9 @@ func (s *State) Code(c *protocol.Codec, committee *protocol.Committee) {
 		}
 		if committee.Version >= protocol.Version4 {
 			protocol.Optional(c, &(*proposal).replacement)
+		}
+		if committee.Version >= protocol.Version6 && (*proposal).Kind == KindAddParticipants {
+			codeSignatures(c, &(*proposal).applicantProofs, MaxKeyProofCount)
 		}
 	})
 	protocol.List(c, &s.budgets, protocol.MaxReplicas)
@@ -152,63 +157,41 @@ func (s *State) BeginBlock(context Context) {
 	}
 }
 
-// takeActionTokens takes all of count tokens from the budget of member, or none.
-func (s *State) takeActionTokens(context Context, member protocol.MemberID, count int) bool {
-	var remaining budget
-	if int(member) < len(s.budgets) {
-		remaining = s.budgets[member]
-	}
-	for range count {
-		if !takeToken(&remaining.actions, context.Time, actionInterval, actionBurst) {
-			return false
-		}
-	}
-	s.budgets = slices.Concat(s.budgets, make([]budget, context.Committee.MemberCount()-len(s.budgets)))
-	s.budgets[member] = remaining
-	return true
-}
-
 // ExecuteRequest applies a protocol.RequestGovern that is next in its session.
 func (s *State) ExecuteRequest(context Context, request *protocol.Request) Result {
-	var action Action
-	instruction, _, _ := protocol.CutItem(request.Payload)
-	isMalformed := protocol.Decode(instruction, &action) != nil || !context.hasVersion5() && (action.Change.countApplicants() > 0 || action.Authorization != nil)
+	action := decodeAction(context, request)
 	if request.Key.IsParticipant() {
-		return s.executeRotation(context, request, &action, isMalformed)
+		return s.executeRotation(context, request, action)
 	}
 	member, tokenCount := context.Committee.ClientKeys[request.Key].Member, 1
-	if context.hasVersion3() && !isMalformed {
-		tokenCount = max(1, len(action.Signatures)) + action.Change.countApplicants()/applicantsPerToken
-		if action.Authorization != nil {
-			tokenCount++
-		}
+	if context.hasVersion3() && action != nil {
+		tokenCount = action.countTokens(context)
 	}
-	switch {
-	case !s.takeActionTokens(context, member, tokenCount):
-		return Result{Refusal: RefusalRateLimit}
-	case isMalformed:
-		return Result{Refusal: RefusalMalformed}
-	case !action.isAuthorized(context.Committee, context.Committee.Members[member].ReplicaKey, Slot{request.Key, request.Session, request.Number}):
-		return Result{Refusal: RefusalUnauthorized}
+	limit := actionLimit{&s.budgets, int(member), context.Committee.MemberCount(), actionInterval, actionBurst}
+	switch refusal := authorizeAction(context, request, action, context.Committee.Members[member].ReplicaKey, limit, tokenCount); {
+	case refusal != RefusalNone:
+		return Result{Refusal: refusal}
 	case context.hasVersion4() && !s.actionOrder.raiseSession(request.Key, request.Session):
 		return Result{Refusal: RefusalOutOfOrder}
 	case !context.Committee.IsVoter(member) && (action.Change == nil || action.Change.NeedsVote()):
 		return Result{Refusal: RefusalNotVoter}
 	}
-	switch refusal := s.consumeAuthorization(context, member, &action); {
+	switch refusal := s.consumeAuthorization(context, member, action); {
 	case refusal != RefusalNone:
 		return Result{Refusal: refusal}
 	case action.Change == nil:
 		return s.setApproval(context, member, action.Proposal, !action.IsWithdrawal)
 	case action.Lifetime <= 0 || action.Lifetime > MaxLifetime:
 		return Result{Refusal: RefusalMalformed}
-	case action.Change.NeedsKeyProofs(context.Committee.Version) && !action.provesNewKeys(context.Committee.Verifier):
-		return Result{Refusal: RefusalUnprovenKeys}
 	}
-	return s.addProposal(context, &Proposal{
+	added := &Proposal{
 		ID: ProposalID(request.Digest), Change: *action.Change, Proposer: member, ExpiresAt: context.Time + protocol.Timestamp(action.Lifetime),
 		replacement: s.findReplacement(context, action.Change),
-	})
+	}
+	if added.NeedsKeyProofs(context.Committee.Version) && !added.acceptKeyProofs(context, action.Signatures[1:]) {
+		return Result{Refusal: RefusalUnprovenKeys}
+	}
+	return s.addProposal(context, added)
 }
 
 func (s *State) findProposal(id ProposalID) int {
@@ -228,7 +211,8 @@ func (s *State) addProposal(context Context, added *Proposal) Result {
 	for index, proposal := range s.proposals {
 		isOwn, lastsLongEnough := proposal.Proposer == added.Proposer, proposal.ExpiresAt-context.Time >= (added.ExpiresAt-context.Time)/2
 		// A promotion of version 3 completes no replacement.
-		isEqual := proposal.equals(&added.Change) && (proposal.replacement == nil) == (added.replacement == nil)
+		isEqual := proposal.equals(&added.Change) && (proposal.replacement == nil) == (added.replacement == nil) &&
+			slices.Equal(proposal.applicantProofs, added.applicantProofs)
 		if proposal.Stage < StageDone && !proposal.isSuperseded && isEqual && (isOwn || added.NeedsVote() && lastsLongEnough) {
 			s.proposals = slices.Clone(s.proposals)
 			s.proposals[index] = proposal.clone()
@@ -309,10 +293,13 @@ func (s *State) validateProposal(context Context, p *Proposal) (err error) {
 
 // countApprovals decides the open proposal p, which no snapshot holds yet, if it has enough approvals.
 func (s *State) countApprovals(context Context, p *Proposal) {
-	switch {
-	case p.NeedsVote() && len(p.Approvers) < context.Committee.Quorum():
+	if p.NeedsVote() && len(p.Approvers) < context.Committee.Quorum() {
 		return
-	case s.validateProposal(context, p) != nil:
+	}
+	isValid := s.validateProposal(context, p) == nil && p.provesApplicantKeys(context)
+	p.applicantProofs = nil
+	switch {
+	case !isValid:
 		p.Stage = StageFailed
 		return
 	case p.concernsParticipants(context.Committee):

@@ -83,7 +83,9 @@ func (f *fixture) getNextSlot(member protocol.MemberID) Slot {
 func (f *fixture) signAction(member protocol.MemberID, action Action) *Action {
 	signers := []signing.Signer{f.keys[f.context.Committee.Members[member].ReplicaKey]}
 	if change := action.Change; change != nil && change.Kind == KindRotate {
-		signers = append(signers, f.keys[change.Entry.ReplicaKey], f.keys[change.ClientKeys[0]])
+		for _, key := range change.ListNewKeys() {
+			signers = append(signers, f.keys[key])
+		}
 	}
 	action.Lifetime = time.Hour
 	action.Sign(f.context.Committee, f.getNextSlot(member), signers...)
@@ -95,9 +97,11 @@ func (f *fixture) signAction(member protocol.MemberID, action Action) *Action {
 
 // proveKeys signs with those new keys of change whose private half the fixture has.
 func (f *fixture) proveKeys(change *Change) (proofs []protocol.Signature) {
-	for _, key := range change.ListNewKeys() {
-		if signer := f.keys[key]; signer != nil {
-			proofs = append(proofs, signer.Sign(protocol.GetPossessionStatement(change.ListNewKeys())))
+	for _, keys := range change.ListKeySets() {
+		for _, key := range keys {
+			if signer := f.keys[key]; signer != nil {
+				proofs = append(proofs, signer.Sign(protocol.GetPossessionStatement(keys)))
+			}
 		}
 	}
 	return proofs

@@ -209,6 +209,13 @@ func listGovernanceLoads() []load {
 		newActionLoad("malformed", governance.RefusalMalformed, func(d *driver, _ int) protocol.Request {
 			return d.newRequest(protocol.RequestGovern, sessionID{0, 1}, nil)
 		}),
+		// From version 6 on, no rate limit applies to the check of its first signature.
+		newActionLoad("unauthorized rotation", governance.RefusalUnauthorized, func(d *driver, _ int) protocol.Request {
+			signature := signing.NewPrivateKey([32]byte{1}).Sign(signing.Digest{})
+			change := &governance.Change{Kind: governance.KindRotate, ClientKeys: make([]signing.PublicKey, 2)}
+			action := &governance.Action{Change: change, Signatures: slices.Repeat([]protocol.Signature{signature}, 4)}
+			return d.newRequest(protocol.RequestGovern, sessionID{0, 1}, protocol.Encode(action))
+		}),
 		newActionLoad("approve", governance.RefusalNone, func(d *driver, _ int) protocol.Request {
 			return d.newAction(0, newProposal(governance.KindMotion, fmt.Sprintf(closeTimeMotion, 16, 59)))
 		}),

@@ -20,21 +20,24 @@ import (
 const applicantsPerReview = 20
 
 // LoadApplicant appends the participant of the descriptor at path to the Applicants of change. It verifies the proofs
-// of its keys, which the proposal does not carry.
-func LoadApplicant(change *governance.Change, path string) error {
+// of its keys, and returns them if that protocol version needs them.
+func LoadApplicant(change *governance.Change, path string, version protocol.Version) (keyProofs []protocol.Signature, _ error) {
 	member, err := config.LoadDescriptor(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !member.IsParticipant() {
-		return fmt.Errorf(`%s describes a replica, expected a descriptor from "viewsync setup keys --participant"`, path)
+		return nil, fmt.Errorf(`%s describes a replica, expected a descriptor from "viewsync setup keys --participant"`, path)
 	}
 	if len(change.Applicants) == governance.MaxApplicants {
-		return fmt.Errorf("one proposal admits at most %d participants", governance.MaxApplicants)
+		return nil, fmt.Errorf("one proposal admits at most %d participants", governance.MaxApplicants)
 	}
 	change.Applicants = append(change.Applicants, member.ToApplicant())
-	_, err = config.LoadKeyProofs(path, member)
-	return err
+	keyProofs, err = config.LoadKeyProofs(path, member)
+	if !change.NeedsKeyProofs(version) {
+		return nil, err
+	}
+	return keyProofs, err
 }
 
 // ReadParticipants returns the participants, past and present, whose numbers begin at Committee.GetFirstParticipant.

@@ -112,6 +112,9 @@ func (m *Member) DescribeStage(review *governance.Review) string {
 	if review.Kind == governance.KindAddParticipants && review.Stage == governance.StageDone {
 		return fmt.Sprintf("in force: the new members have the numbers %d to %d", review.Joiner, int(review.Joiner)+len(review.Applicants)-1)
 	}
+	if review.Kind == governance.KindAddParticipants && review.Stage == governance.StageFailed {
+		return "void, since a key has no valid proof or another change has made it invalid; propose it again from the descriptors"
+	}
 	expiry := review.ExpiresAt.ToTime().Format(time.RFC3339)
 	return map[governance.Stage]string{
 		governance.StageOpen: fmt.Sprintf("open until %s, with %d of %d approvals, from members %v",

@@ -14,10 +14,7 @@ import (
 	"mirova.example/viewsync/internal/support/textfile"
 )
 
-const (
-	votePEMType      = "VIEWSYNC VOTE"
-	maxKeyProofCount = 3
-)
+const votePEMType = "VIEWSYNC VOTE"
 
 // VoteFile carries a vote to the offline machine and back.
 type VoteFile struct {
@@ -32,7 +29,7 @@ type VoteFile struct {
 func (f *VoteFile) Code(c *protocol.Codec) {
 	f.Vote.Code(c)
 	c.Fixed(f.PublicKey[:])
-	protocol.ListFunc(c, &f.KeyProofs, maxKeyProofCount, func(proof *signing.Signature) { c.Fixed(proof[:]) })
+	protocol.ListFunc(c, &f.KeyProofs, governance.MaxKeyProofCount, func(proof *signing.Signature) { c.Fixed(proof[:]) })
 }
 
 // Write writes the file as one PEM block.
