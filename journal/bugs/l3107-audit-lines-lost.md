@@ -16,21 +16,23 @@ Independent tests of durability and of access control found these on real cluste
 ## A file that is copied and then deleted
 
 Checking the path is not enough. `gzip`, and `mv` to another volume, read the file and delete it later, so lines that were written and checked in between are in neither
-place. The gateway still has the deleted file open, and writes it back whole under its name. The next move then replaces the incomplete copy and makes no duplicates.
-Giving the current file another suffix was rejected, because the manual of v0.5.0 has operators search and copy `*.jsonl`.
+place. An independent test of the operator's tools found the same cause in L3742: after a restore of `data/` from a volume snapshot, the manual's `mv` replaced a complete file with the snapshot's shorter one.
+In both, one name stood for two contents.
 
-That still lost the last lines of a file that ended by its size between the copy and the deletion, because the gateway had closed it. It now keeps a finished file open for as long as its access time shows
-a read before the last write and none after it, and writes it back if it is deleted in that state. The check is two `stat` calls a second for such a file, outside the lock of the writes.
+The current file is now `NUMBER-TIME.open.jsonl`, and is renamed to `NUMBER-TIME-SIZE.jsonl` when it ends, or at the next start. Whoever has copied a part deletes or replaces only the first name.
+If that is deleted before the rename, the gateway still has the file open, and writes it back under the second. Both names end in `.jsonl`, so the commands of v0.5.0's manual keep working.
+
+The cost is that a continuous backup which never deletes holds each file under two names, and a search of it finds lines twice. The first fix had rejected the rename for that reason, and inferred a copy from the
+file's access time instead. That failed under `noatime`, after a second reader and across a restart, and is deleted.
 
 | Rejected | Why |
 |---|---|
 | Write back every file that is deleted soon after it ends | The documented move of finished files would bring them back, and a slow copy outlasts any delay |
-| Rename a file when it ends, or keep a hard link | Both would also survive a restart. But a continuous backup would store every file under two names |
+| A hidden hard link to the open file | It would survive a kill, but a program that moves the whole directory deletes it too |
 | End a file once another program opens it | A log shipper opens each new file, so every write would begin one |
-| inotify in place of the access time | It would work under `noatime`, but takes one of a user's 128 instances for each gateway |
 
-Lines are still lost if the gateway stops between the copy and the deletion, if another program reads the finished file in between, if 16 later files are in the same state, or if the read leaves no access time.
-So the manual still says to leave the newest file. `TestFileThatIsCopiedAndDeletedAcrossARestartLosesNoLine` is expected to fail.
+**No fix exists** if the gateway is killed after another program has copied the open file, and that program deletes it before the next start. A line must be on the disk before its payment is signed, the program may
+copy before that write and delete whatever the directory holds after it, and no process of the gateway runs in between. `TestFileThatIsCopiedAndDeletedAfterAKillLosesNoLine` is expected to fail.
 
 ## What is still logged without an effect
 

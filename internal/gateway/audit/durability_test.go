@@ -95,71 +95,97 @@ func TestMovingTheCurrentFileLosesNoLine(t *testing.T) {
 	}
 }
 
-// copyUntilAccessed copies the files of log until that has changed the access time of the one at path, whose clock is coarse.
-func copyUntilAccessed(t *testing.T, log *Log, path string) {
+// moveFiles moves the files of directory to targetDirectory, and replaces those of the same name.
+func moveFiles(t *testing.T, directory, targetDirectory string) {
 	t.Helper()
-	var volume unix.Statfs_t
-	require.NoError(t, unix.Statfs(path, &volume))
-	if volume.Flags&unix.ST_NOATIME != 0 {
-		t.Skip("the temporary directory is mounted with noatime")
-	}
-	require.WaitUntil(t, time.Minute, "the access time follows the last write", func() bool {
-		require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(log.config.Directory)))
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		return getAccessTime(info).After(info.ModTime())
-	})
-}
-
-func TestFileThatIsCopiedAndFinishedAndDeletedLosesNoLine(t *testing.T) {
-	for name, test := range map[string]struct {
-		isCopiedEarly, isCopiedLate bool
-		expectedKept                string
-	}{
-		"incomplete copy":       {true, false, "before during after"},
-		"backup, and then move": {true, true, "after"},
-		"move":                  {false, true, "after"},
-		"deletion":              {false, false, "after"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			log := newTestLog(t, t.TempDir(), 0)
-			require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}))
-			path := log.current.Name()
-			if test.isCopiedEarly {
-				copyUntilAccessed(t, log, path)
-			}
-			require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "during"}))
-			// A full file ends in the same way.
-			log.finishFile()
-			require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "after"}))
-			for range 3 {
-				log.maintainFiles(t.Context(), false)
-			}
-			if test.isCopiedLate {
-				copyUntilAccessed(t, log, path)
-			}
-			require.NoError(t, os.Remove(path))
-			log.maintainFiles(t.Context(), false)
-			require.Equal(t, listTokenNames(t, log.config.Directory), test.expectedKept)
-			require.Equal(t, len(log.retained), 0)
-		})
+	files, err := listFiles(directory)
+	require.NoError(t, err)
+	for _, file := range files {
+		require.NoError(t, os.Rename(filepath.Join(directory, file.Name()), filepath.Join(targetDirectory, file.Name())))
 	}
 }
 
-// No process holds the file once the gateway has stopped.
-func TestFileThatIsCopiedAndDeletedAcrossARestartLosesNoLine(t *testing.T) {
+// restartAfterKill returns the successor of a process that has not finished its file.
+func restartAfterKill(t *testing.T, directory string) *Log {
+	restarted := newTestLog(t, directory, 0)
+	require.NoError(t, restarted.repairEarlierFiles(t.Context()))
+	return restarted
+}
+
+func killLog(t *testing.T, log *Log) {
+	require.NoError(t, log.current.Close())
+	log.current = nil
+}
+
+// copyAndDelete copies the current file of a new log, and deletes it by its name after a further line and after interrupt.
+// It returns the token names that the directory then has.
+func copyAndDelete(t *testing.T, interrupt func(*Log)) string {
 	log := newTestLog(t, t.TempDir(), 0)
 	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}))
 	path := log.current.Name()
-	copyUntilAccessed(t, log, path)
+	require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(log.config.Directory)))
 	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "during"}))
+	interrupt(log)
+	require.NoError(t, os.CopyFS(t.TempDir(), os.DirFS(log.config.Directory)))
+	require.NoError(t, os.RemoveAll(path))
 	log.maintainFiles(t.Context(), true)
-	restarted := newTestLog(t, log.config.Directory, 0)
-	require.NoError(t, restarted.repairEarlierFiles(t.Context()))
-	require.NoError(t, os.Remove(path))
-	restarted.maintainFiles(t.Context(), false)
-	kept := listTokenNames(t, log.config.Directory)
+	return listTokenNames(t, log.config.Directory)
+}
+
+func TestFileThatIsCopiedAndFinishedAndDeletedLosesNoLine(t *testing.T) {
+	for name, interrupt := range map[string]func(*Log){
+		"end just before the deletion": (*Log).finishFile,
+		"end": func(log *Log) {
+			log.finishFile()
+			log.maintainFiles(t.Context(), false)
+		},
+		"stop": func(log *Log) { log.maintainFiles(t.Context(), true) },
+		"kill and restart": func(log *Log) {
+			killLog(t, log)
+			restartAfterKill(t, log.config.Directory)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, copyAndDelete(t, interrupt), "before during") })
+	}
+}
+
+// No process of the gateway exists between the last write and the deletion.
+func TestFileThatIsCopiedAndDeletedAfterAKillLosesNoLine(t *testing.T) {
+	kept := copyAndDelete(t, func(log *Log) { killLog(t, log) })
 	knownbug.ExpectFailure(t, "L3107", func(t testing.TB) { require.Equal(t, kept, "before during") })
+}
+
+func TestFinishedFileThatIsMovedDoesNotComeBack(t *testing.T) {
+	log, targetDirectory := newTestLog(t, t.TempDir(), 0), t.TempDir()
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}))
+	log.maintainFiles(t.Context(), true)
+	moveFiles(t, log.config.Directory, targetDirectory)
+	restartAfterKill(t, log.config.Directory).maintainFiles(t.Context(), false)
+	require.Equal(t, listTokenNames(t, log.config.Directory), "")
+	require.Equal(t, listTokenNames(t, targetDirectory), "before")
+}
+
+func TestFileOfARestoredSnapshotReplacesNoMovedFile(t *testing.T) {
+	log, snapshotDirectory, targetDirectory := newTestLog(t, t.TempDir(), 0), t.TempDir(), t.TempDir()
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}))
+	require.NoError(t, os.CopyFS(snapshotDirectory, os.DirFS(log.config.Directory)))
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "after"}))
+	log.maintainFiles(t.Context(), true)
+	moveFiles(t, log.config.Directory, targetDirectory)
+	restartAfterKill(t, snapshotDirectory)
+	moveFiles(t, snapshotDirectory, targetDirectory)
+	require.Equal(t, strings.Count(listTokenNames(t, targetDirectory), "after"), 1)
+}
+
+func TestOnlyTheNewestFileOfV050IsRenamed(t *testing.T) {
+	directory := t.TempDir()
+	for _, name := range []string{"0000000001-20270101T000000Z.jsonl", "0000000002-20270101T000000Z.jsonl"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("{}\n"), 0o600))
+	}
+	restartAfterKill(t, directory)
+	files, err := listFiles(directory)
+	require.NoError(t, err)
+	require.Equal(t, files[0].Name()+" "+files[1].Name(), "0000000001-20270101T000000Z.jsonl 0000000002-20270101T000000Z-3.jsonl")
 }
 
 func TestTruncationByAnotherProgramIsReported(t *testing.T) {

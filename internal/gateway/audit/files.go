@@ -19,9 +19,31 @@ const (
 	fileMode      = 0o640
 )
 
-// namePattern matches a file of the log. The number orders the files whatever the clock does. The time keeps a gateway
-// that has lost its disk from reusing the name of a file that has been copied elsewhere.
-var namePattern = regexp.MustCompile(`^(\d{10})-\d{8}T\d{6}Z\.jsonl$`)
+// openSuffix follows the stem of a file that may still grow.
+const openSuffix = ".open"
+
+// namePattern matches a file of the log, and captures its stem, its number and its suffix. The number orders the files whatever the clock
+// does. The time keeps a gateway that has lost its disk from reusing the name of a file that has been copied elsewhere. The suffix is
+// openSuffix, the size of a finished file, or empty in a file of v0.5.0.
+var namePattern = regexp.MustCompile(`^((\d{10})-\d{8}T\d{6}Z)(\.open|-\d+|)\.jsonl$`)
+
+// fileName is a name that matches namePattern.
+type fileName struct {
+	stem, suffix string
+	number       uint64
+}
+
+func parseFileName(path string) fileName {
+	match := namePattern.FindStringSubmatch(filepath.Base(path))
+	number, _ := strconv.ParseUint(match[2], 10, 64) // It has ten digits.
+	return fileName{stem: match[1], suffix: match[3], number: number}
+}
+
+// getFinishedPath returns the name of the file at path once it has ended with size bytes. No other content ever has that name,
+// so a program that has copied a part of the file can neither delete nor overwrite the whole. See journal/bugs/l3107-audit-lines-lost.md.
+func getFinishedPath(path string, size int64) string {
+	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s-%d.jsonl", parseFileName(path).stem, size))
+}
 
 // listFiles returns the files of the log in directory, the oldest first.
 func listFiles(directory string) ([]fs.DirEntry, error) {
@@ -29,13 +51,11 @@ func listFiles(directory string) ([]fs.DirEntry, error) {
 	return slices.DeleteFunc(files, func(file fs.DirEntry) bool { return !namePattern.MatchString(file.Name()) }), err
 }
 
-// logFile is appended to by one process, and never renamed.
+// logFile is appended to by one process, and has openSuffix until finish.
 type logFile struct {
 	*os.File
 	number uint64
 	size   int64
-	// creationAccessTime is the access time of the file until another program reads it.
-	creationAccessTime time.Time
 }
 
 // createFile returns a file whose number exceeds lastNumber and those in directory.
@@ -48,27 +68,25 @@ func createFile(directory string, lastNumber uint64, isSynchronous bool) (*logFi
 		return nil, err
 	}
 	if len(files) > 0 {
-		listedNumber, _ := strconv.ParseUint(namePattern.FindStringSubmatch(files[len(files)-1].Name())[1], 10, 64) // It has ten digits.
-		lastNumber = max(lastNumber, listedNumber)
+		lastNumber = max(lastNumber, parseFileName(files[len(files)-1].Name()).number)
 	}
-	// restoreIfDeleted reads the file.
+	// finish may read the file.
 	flags := os.O_RDWR | os.O_CREATE | os.O_EXCL | os.O_APPEND
 	if isSynchronous {
 		flags |= os.O_SYNC
 	}
-	name := fmt.Sprintf("%010d-%s.jsonl", lastNumber+1, time.Now().UTC().Format("20060102T150405Z"))
+	name := fmt.Sprintf("%010d-%s%s.jsonl", lastNumber+1, time.Now().UTC().Format("20060102T150405Z"), openSuffix)
 	file, err := os.OpenFile(filepath.Join(directory, name), flags, fileMode)
 	if err != nil {
 		return nil, err
 	}
-	info, err := file.Stat()
-	if err == nil && isSynchronous {
+	if isSynchronous {
 		err = syncDirectories(directory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &logFile{File: file, number: lastNumber + 1, creationAccessTime: getAccessTime(info)}, nil
+	return &logFile{File: file, number: lastNumber + 1}, nil
 }
 
 func syncDirectories(directory string) error {

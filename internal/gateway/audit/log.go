@@ -40,9 +40,6 @@ type Log struct {
 	refusals                       refusalQueue
 	hasFailed                      atomic.Bool
 
-	// retained holds the finished files that closeFiles has kept open, the oldest first. Only maintainFiles uses it.
-	retained []*logFile
-
 	// pending holds the calls of WriteEntries that no write has taken, in order.
 	pendingMutex sync.Mutex
 	pending      []*pendingWrite

@@ -41,17 +41,23 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
-// repairEarlierFiles completes the last line of each file that this process does not write. ctx must not end.
+// repairEarlierFiles completes the last line of each file of an earlier process, and finishes those that it left open. ctx must not end.
 func (l *Log) repairEarlierFiles(ctx context.Context) (failure error) {
 	_ = l.lock.Acquire(ctx, 1) // It fails only after the end of ctx.
 	// WriteEntries reports a directory that cannot be listed.
 	files, _ := listFiles(l.config.Directory)
-	if l.current != nil {
-		files = slices.DeleteFunc(files, func(file fs.DirEntry) bool { return file.Name() == filepath.Base(l.current.Name()) })
+	for _, own := range append(slices.Clip(l.finished), l.current) {
+		files = slices.DeleteFunc(files, func(file fs.DirEntry) bool { return own != nil && file.Name() == filepath.Base(own.Name()) })
 	}
 	l.lock.Release(1)
-	for _, file := range files {
-		err := repairLastLine(filepath.Join(l.config.Directory, file.Name()))
+	for index, file := range files {
+		path := filepath.Join(l.config.Directory, file.Name())
+		err := repairLastLine(path)
+		// The newest file of v0.5.0 may be a part of one that has been moved under the same name.
+		suffix := parseFileName(path).suffix
+		if err == nil && (suffix == openSuffix || suffix == "" && index == len(files)-1) {
+			err = finishEarlierFile(path)
+		}
 		// The operator may move finished files, or make them immutable.
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
 			failure = errors.Join(failure, err)
@@ -75,13 +81,12 @@ func (l *Log) maintainFiles(ctx context.Context, isLast bool) {
 
 	var err error
 	for _, file := range finished {
-		err = errors.Join(err, file.Sync())
+		err = errors.Join(err, file.finish())
 	}
-	err = errors.Join(err, l.closeFiles(finished, isLast))
 	if current != nil && hasWritten && !l.config.IsSynchronous {
 		err = errors.Join(err, current.Sync())
 	}
-	if hasNewFile {
+	if hasNewFile || finished != nil {
 		err = errors.Join(err, syncDirectories(l.config.Directory))
 	}
 	if hasNewFile && l.config.MaxSize > 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,8 +13,29 @@ import (
 	"mirova.example/viewsync/internal/support/durablefile"
 )
 
-// restoreIfDeleted writes the file to its path again if another program has deleted it while it was open. That program may
-// have copied it before its last lines were written. The name stays, so that the next copy replaces the incomplete one.
+// finish syncs the file, gives it its finished name and closes it. The caller must then sync the directory.
+func (f *logFile) finish() (err error) {
+	defer func() { err = errors.Join(err, f.Close()) }()
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	opened, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(f.Name())
+	if err == nil && os.SameFile(opened, named) {
+		err = os.Rename(f.Name(), getFinishedPath(f.Name(), opened.Size()))
+	}
+	// restoreIfDeleted handles a missing file, and the operator may have made the directory append-only.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		err = nil
+	}
+	return errors.Join(err, f.restoreIfDeleted())
+}
+
+// restoreIfDeleted writes the file again if another program has deleted it while it was open. That program may
+// have copied it before its last lines were written.
 func (f *logFile) restoreIfDeleted() error {
 	info, err := f.Stat()
 	switch {
@@ -26,7 +48,7 @@ func (f *logFile) restoreIfDeleted() error {
 	}
 	err = os.MkdirAll(filepath.Dir(f.Name()), directoryMode)
 	if err == nil {
-		err = durablefile.Replace(f.Name(), fileMode, func(restored io.Writer) error {
+		err = durablefile.Replace(getFinishedPath(f.Name(), f.size), fileMode, func(restored io.Writer) error {
 			_, err := io.Copy(restored, io.NewSectionReader(f, 0, f.size))
 			return err
 		})
@@ -35,6 +57,21 @@ func (f *logFile) restoreIfDeleted() error {
 		return fmt.Errorf("another program has deleted %s while it was written, so a copy may lack its last lines: %w", f.Name(), err)
 	}
 	return nil
+}
+
+// finishEarlierFile gives the file at path, whose process has ended, its finished name.
+func finishEarlierFile(path string) error {
+	info, err := os.Stat(path)
+	if err == nil {
+		err = durablefile.Sync(path)
+	}
+	if err == nil {
+		err = os.Rename(path, getFinishedPath(path, info.Size()))
+	}
+	if err != nil {
+		return err
+	}
+	return durablefile.Sync(filepath.Dir(path))
 }
 
 // repairLastLine replaces an incomplete last line, as a power loss leaves it, by an entry that has its text without NUL bytes.

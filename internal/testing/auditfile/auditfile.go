@@ -3,6 +3,8 @@ package auditfile
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,6 +32,9 @@ func ReadLines(t testing.TB, directory string) (lines []Line) {
 	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return ReadLines(t, directory) // The gateway has finished the file.
+		}
 		require.NoError(t, err)
 		for text := range bytes.Lines(content) {
 			var line Line
