@@ -12,6 +12,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 | A participant learns nothing about fundings, and a query lists digests of accounts | [X3104](bugs/x3104-fundings-and-colliding-iban.md) |
 | A rotation has a reserve of tokens, which no client or gateway key can use up | [X3108](bugs/x3108-gateway-key-blocks-rotation.md) |
 | An admission of participants carries their key proofs | [X2028](bugs/x2028-foreign-key-admitted.md) |
+| The ledger holds each member's latest revocations of tokens | [X3106](bugs/x3106-revocations-are-ordered.md) |
 | Links are masked | [W1790](bugs/w1790-link-shows-a-block.md) |
 | A deadline may be 70 s after block time | [W3014](bugs/w3014-deadlines-and-block-time.md) |
 | A new owner releases inherited reservations, and the ledger those whose record has expired | [H3206](bugs/h3206-inherited-reservation.md) |
@@ -21,7 +22,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 
 Version 5 added encodings, so replicas refuse the gateways of v0.4.0 under it. The last voter or a vote chooses the moment of an activation, and up to 14,000 participants have no say in it.
 Version 6 therefore adds no instruction, reason or field of a result. Each rule uses an answer that a gateway of v0.5.0 already handles: an undated record of a dated transfer as for a return of version 2,
-`wrong_envelope_key` as for a participant's rotation, and the cutoff of read payer, whose result has the common cutoff in a field that such a gateway ignores there. The new queries are never sent by such a gateway. Only snapshots, which no gateway reads, gain three lists and a key.
+`wrong_envelope_key` as for a participant's rotation, and the cutoff of read payer, whose result has the common cutoff in a field that such a gateway ignores there. The new queries are never sent by such a gateway. Only snapshots, which no gateway reads, gain four lists and a key.
 
 Two differences remain at such a gateway. It takes a replaced settlement account that is an IBAN under its code for a customer, and it reports `account_limit` of a mapping as `unknown_account`.
 

@@ -67,6 +67,8 @@ type scriptedCluster struct {
 	hasFalseHistory, hasStaleQueries atomic.Bool
 	// refusesBankCodePolls keeps the periodic poll of a gateway from showing a change of the bank codes.
 	refusesBankCodePolls atomic.Bool
+	// refusesRevocationQueries keeps a gateway from reading the revocations that the ledger holds.
+	refusesRevocationQueries atomic.Bool
 	// lacksUndatedQuery makes replicas answer payment.AppendQueryLastUndated as those of v0.5.0 do.
 	lacksUndatedQuery atomic.Bool
 	// hasStaleOwnReplica is hasStaleQueries for replica 0 alone.

@@ -57,8 +57,39 @@ func TestGatewayThatMissedARevocationRefusesReadsBeforeItsOutboxHasCaughtUp(t *t
 	cluster := newScriptedCluster(t)
 	secret, stale := cluster.revokeAndStop()
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
-	leaked := *startGateway(t, stale)
+	valid := startGateway(t, stale)
+	leaked := *valid
 	leaked.token = secret
+	require.Equal(t, leaked.getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusUnauthorized)
+	require.Equal(t, valid.getStatusCode(http.MethodGet, "/openapi.yaml"), http.StatusOK)
+}
+
+// startCutOffGateway starts a gateway that has missed the revocation of the token of leaked, and that gets no response from the cluster.
+func (c *scriptedCluster) startCutOffGateway() (valid, leaked *caller) {
+	secret, stale := c.revokeAndStop()
+	c.setScript(func(*protocol.Request) delivery { return withhold })
+	c.refusesRevocationQueries.Store(true)
+	valid = startGateway(c.t, stale)
+	leaked = new(*valid)
+	leaked.token = secret
+	return valid, leaked
+}
+
+func TestDecisionAtACutOffGatewayWaitsForTheRevocationsInTheLedger(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	valid, leaked := cluster.startCutOffGateway()
+	body := api.Decisions{Decisions: []api.Decision{api.NewDecision(api.Position{Sequence: 1}, true, "")}}
+	leaked.requireError(http.MethodPost, api.DecisionsPath+"?timeout_ms=2500", body, http.StatusServiceUnavailable, api.CodeUnavailable, "cannot ask the cluster for revoked tokens")
+	cluster.refusesRevocationQueries.Store(false)
+	leaked.requireError(http.MethodPost, api.DecisionsPath, body, http.StatusUnauthorized, api.CodeUnauthorized, "")
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	valid.setAcceptance("manual")
+}
+
+// Known outcomes stay readable without the cluster, and this gateway has the same inputs as one whose token is valid.
+func TestCutOffGatewayThatMissedARevocationRefusesReads(t *testing.T) {
+	_, leaked := newScriptedCluster(t).startCutOffGateway()
 	status := leaked.getStatusCode(http.MethodGet, "/openapi.yaml")
 	knownbug.ExpectFailure(t, "X3106", func(t testing.TB) { require.Equal(t, status == http.StatusOK, false) })
 }

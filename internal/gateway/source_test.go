@@ -97,7 +97,7 @@ func (c *scriptedCluster) startChain(origin protocol.Identity, payInVersion1 fun
 	c.chain.SetTime(time.Now())
 }
 
-// filterPolls returns handler.HandleQuery, which obeys refusesBankCodePolls.
+// filterPolls returns handler.HandleQuery, which obeys refusesBankCodePolls and refusesRevocationQueries.
 func (c *scriptedCluster) filterPolls(handler *queryserver.Handler) func(context.Context, protocol.KeyID, []byte) ([]byte, error) {
 	return func(ctx context.Context, key protocol.KeyID, payload []byte) ([]byte, error) {
 		var request query.Request
@@ -105,6 +105,9 @@ func (c *scriptedCluster) filterPolls(handler *queryserver.Handler) func(context
 			if _, isPoll := payment.DecodeQueryBankCodes(request.Payload); isPoll {
 				return nil, querytest.ErrMissing
 			}
+		}
+		if c.refusesRevocationQueries.Load() && protocol.Decode(payload, &request) == nil && payment.IsQueryRevocations(request.Payload) {
+			return nil, querytest.ErrMissing
 		}
 		return handler.HandleQuery(ctx, key, payload)
 	}

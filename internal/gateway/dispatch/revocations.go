@@ -3,7 +3,6 @@ package dispatch
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"slices"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
@@ -16,16 +15,10 @@ const maxRevocationsPerCall = 256
 // RevokedHash is an element of a member's set of revocations.
 type RevokedHash = [sha256.Size]byte
 
-// newRevocationRecord returns the refusal that stands for hash. All members can read it, so it has only a hash of hash.
-// A caller can cause a refusal with its subject, but cannot choose a digest. It is dated, because the rebuild of an outbox
-// needs the block of an undated record for ever.
-func newRevocationRecord(hash RevokedHash) payment.Refusal {
-	const subjectSize = 12
+// DeriveRevocationID returns what stands for hash in the ledger. All members can read that, so it is a hash of hash.
+func DeriveRevocationID(hash RevokedHash) payment.RevocationID {
 	derived := sha256.Sum256(slices.Concat([]byte("viewsync revocation "), hash[:]))
-	return payment.Refusal{
-		Subject: payment.Subject{Kind: payment.SubjectPaymentID, Text: "revocation-" + hex.EncodeToString(derived[:subjectSize])},
-		Reason:  payment.ReasonNotAuthorized, Digest: payment.RequestDigest(derived[subjectSize:]), Date: payment.CurrentDay,
-	}
+	return payment.RevocationID(derived[:])
 }
 
 // RecordRevocations commits, for each of hashes, a record that every outbox of the member holds for one duplicate window.
@@ -33,7 +26,7 @@ func (t *Term) RecordRevocations(ctx context.Context, hashes []RevokedHash) erro
 	for chunk := range slices.Chunk(hashes, maxRevocationsPerCall) {
 		records := make([]payment.Refusal, len(chunk))
 		for index, hash := range chunk {
-			records[index] = newRevocationRecord(hash)
+			records[index] = DeriveRevocationID(hash).NewRefusal()
 		}
 		if err := t.orderRecords(ctx, records); err != nil {
 			return err
@@ -49,7 +42,7 @@ func (m *ReadMonitor) FindRevocations(ctx context.Context, outbox *outgoingindex
 	records := make([]payment.Refusal, len(hashes))
 	subjects := make([]payment.Subject, len(hashes))
 	for index, hash := range hashes {
-		records[index] = newRevocationRecord(hash)
+		records[index] = DeriveRevocationID(hash).NewRefusal()
 		subjects[index] = records[index].Subject
 	}
 	matches, err := readDetached(ctx, m, func() (matches []outgoingindex.Match, err error) {

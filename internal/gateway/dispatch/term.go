@@ -133,6 +133,9 @@ func (t *Term) GetLatestSequence() protocol.Sequence {
 	return protocol.Sequence(t.latestSequence.Load())
 }
 
+// GetReplyTime returns when the term received its latest reply, or the zero time.
+func (t *Term) GetReplyTime() time.Time { return t.latestBlockTime.Load().receivedAt }
+
 // GetCutoff returns the ledger's cutoff as of the term's latest ordered read.
 func (t *Term) GetCutoff() payment.Date { return t.calendar.Load().cutoff }
 

@@ -86,6 +86,11 @@ type Elector struct {
 	// discoveryEnded ends WaitForRevocations. endDiscovery closes it, and may be called repeatedly.
 	discoveryEnded chan struct{}
 	endDiscovery   func()
+	// firstRevocationCheck also ends WaitForRevocations. endFirstRevocationCheck closes it, and may be called repeatedly.
+	firstRevocationCheck    chan struct{}
+	endFirstRevocationCheck func()
+	// revocationCheck is nil before the first successful poll.
+	revocationCheck atomic.Pointer[revocationCheck]
 	// reconcileWait runs from the start of a reconciliation until one has succeeded.
 	reconcileWait wait.Stopwatch
 	reads         *dispatch.ReadMonitor
@@ -139,6 +144,8 @@ func New(config Config) *Elector {
 	}
 	e.reads.GenesisVersion = config.Client.GetEpochs().GetCommittee(0).Version
 	e.endDiscovery = sync.OnceFunc(func() { close(e.discoveryEnded) })
+	e.firstRevocationCheck = make(chan struct{})
+	e.endFirstRevocationCheck = sync.OnceFunc(func() { close(e.firstRevocationCheck) })
 	e.registerMetrics()
 	return e
 }

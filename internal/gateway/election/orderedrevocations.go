@@ -3,7 +3,9 @@ package election
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
@@ -12,7 +14,11 @@ import (
 )
 
 // Probes carry revocations only between gateways that run at the same time and reach each other. The paying gateway
-// therefore also orders a record of each, which reaches every outbox. See journal/bugs/x3106-revocations-are-ordered.md.
+// therefore also orders a record of each, which reaches every outbox, and which the ledger holds for a gateway whose outbox is behind.
+// See journal/bugs/x3106-revocations-are-ordered.md.
+
+// maxRevocationCheckAge exceeds the time from the start of one successful poll to the end of the next.
+const maxRevocationCheckAge = participantPollInterval + 2*pollTimeout
 
 func splitHashes(encoded []byte) (hashes []dispatch.RevokedHash) {
 	for hash := range slices.Chunk(encoded, len(dispatch.RevokedHash{})) {
@@ -78,6 +84,56 @@ func (e *Elector) followRecordedRevocations(ctx context.Context) {
 		if e.learnRevocations(ctx, outbox, hashes) == nil {
 			checkedHashes = hashes
 			checkedSequence = sequence
+		}
+	}
+}
+
+// revocationCheck is the latest time at which the gateway knew every revocation that the cluster had recorded.
+type revocationCheck struct {
+	time time.Time
+	// validHashes is the result of Config.ListValidHashes at the latest read of the ledger's revocations.
+	validHashes []byte
+}
+
+// checkLedgerRevocations follows a poll that began at pollTime. It revokes each of the gateway's secrets that the ledger
+// holds as revoked, unless it has checked them before and the outbox has every later record.
+func (e *Elector) checkLedgerRevocations(ctx context.Context, pollTime time.Time, isOutboxBehind bool) {
+	check := &revocationCheck{time: pollTime, validHashes: e.config.ListValidHashes()}
+	previous := e.revocationCheck.Load()
+	if isOutboxBehind || previous == nil || !bytes.Equal(previous.validHashes, check.validHashes) {
+		answers, err := e.config.Reader.CollectApplicationAnswers(ctx, payment.AppendQueryRevocations(nil))
+		if err != nil {
+			return // The next poll repeats it.
+		}
+		// No replica can compute the ID of a valid secret, so the word of one suffices.
+		var revoked []payment.RevocationID
+		for _, answer := range answers {
+			ids, _ := payment.DecodeRevocations(answer) // A replica of v0.5.0 holds none.
+			revoked = append(revoked, ids...)
+		}
+		for _, hash := range splitHashes(check.validHashes) {
+			if slices.Contains(revoked, dispatch.DeriveRevocationID(hash)) {
+				e.config.Revocations.Merge(hash[:])
+			}
+		}
+	}
+	e.revocationCheck.Store(check)
+	e.endFirstRevocationCheck()
+}
+
+// WaitForRecentRevocations is WaitForRevocations for a change that needs a quorum but no term. It also waits while the
+// gateway has heard from neither the cluster nor a payer for maxRevocationCheckAge, since the change would execute once it does.
+func (e *Elector) WaitForRecentRevocations(ctx context.Context) error {
+	minCheckTime := time.Now().Add(-maxRevocationCheckAge)
+	for {
+		check, route := e.revocationCheck.Load(), e.GetRoute()
+		// The polls of a busy gateway may time out.
+		hasPayer := route.Peer != nil || route.Term != nil && route.Term.GetReplyTime().After(minCheckTime)
+		if hasPayer || check != nil && check.time.After(minCheckTime) {
+			return e.WaitForRevocations(ctx)
+		}
+		if wait.Sleep(ctx, dispatch.PendingPollInterval) != nil {
+			return errors.New("too few replicas have replied, so the gateway cannot ask the cluster for revoked tokens")
 		}
 	}
 }

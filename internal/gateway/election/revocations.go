@@ -87,15 +87,17 @@ func (e *Elector) announceRevocations(ctx context.Context) {
 	}
 }
 
-// WaitForRevocations returns once the gateway has first probed the payer, or has found that none exists. A standby
-// whose latest probe is older than maxProbeAge, as after a pause of its process, also waits for the next one.
+// WaitForRevocations returns once the gateway has first read the ledger's revocations, and has probed the payer or found that none exists.
+// A standby whose latest probe is older than maxProbeAge, as after a pause of its process, also waits for the next one.
 func (e *Elector) WaitForRevocations(ctx context.Context) error {
-	select {
-	case <-e.discoveryEnded:
-	case <-ctx.Done():
-	}
-	if !wait.IsClosed(e.discoveryEnded) {
-		return errors.Join(errors.New("the gateway is starting, and has not asked the paying gateway for revoked tokens yet"), e.checkPayer())
+	for _, ended := range [...]chan struct{}{e.discoveryEnded, e.firstRevocationCheck} {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+		if !wait.IsClosed(ended) {
+			return errors.Join(errors.New("the gateway is starting, and has not asked the cluster and the paying gateway for revoked tokens yet"), e.checkPayer())
+		}
 	}
 	e.mutex.Lock()
 	current, isStandby := e.payer.(*Peer)

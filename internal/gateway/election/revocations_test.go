@@ -10,8 +10,9 @@ import (
 
 func TestResumedStandbyWaitsForItsNextProbe(t *testing.T) {
 	remote := startPayer(t, nil)
-	standby := &Elector{payer: remote, discoveryEnded: make(chan struct{})}
-	close(standby.discoveryEnded)
+	ended := make(chan struct{})
+	close(ended)
+	standby := &Elector{payer: remote, discoveryEnded: ended, firstRevocationCheck: ended}
 	pausedProbeTime := time.Now().Add(-time.Minute)
 	remote.probeTime.Store(&pausedProbeTime)
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)

@@ -40,6 +40,7 @@ func (e *Elector) Run(ctx context.Context) error {
 
 func (c *candidate) run(ctx context.Context) error {
 	defer time.AfterFunc(DiscoveryTimeout, c.endDiscovery).Stop()
+	defer time.AfterFunc(DiscoveryTimeout, c.endFirstRevocationCheck).Stop()
 	c.goroutines.Go(func() { c.pollLedger(ctx) })
 	c.goroutines.Go(func() { c.reportHealth(ctx) })
 	c.goroutines.Go(func() { c.announceRevocations(ctx) })
@@ -68,12 +69,13 @@ func (c *candidate) run(ctx context.Context) error {
 func (e *Elector) pollLedger(ctx context.Context) {
 	for delay := pollInterval; ctx.Err() == nil; _ = wait.Sleep(ctx, delay) {
 		delay = pollInterval
+		pollTime := time.Now()
 		pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		answers, err := e.config.Reader.CollectApplicationAnswers(pollContext, payment.AppendReadPayer(nil))
-		cancel()
+		var isBehind bool
 		e.updateState(func() {
 			e.diagnosis.pollFailure = err
-			isBehind := slices.ContainsFunc(answers, func(answer []byte) bool {
+			isBehind = slices.ContainsFunc(answers, func(answer []byte) bool {
 				hint, _ := payment.DecodeResult(answer) // A malformed answer is zero, which is never newer.
 				return e.isNewer(&hint)
 			})
@@ -87,6 +89,10 @@ func (e *Elector) pollLedger(ctx context.Context) {
 				}
 			}
 		})
+		if err == nil {
+			e.checkLedgerRevocations(pollContext, pollTime, isBehind)
+		}
+		cancel()
 	}
 }
 

@@ -1,7 +1,6 @@
 package httpserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +29,13 @@ func hasReservation(outcomes []dispatch.Outcome) bool {
 
 // decodeChange decodes the body of a request that changes the ledger without the paying session.
 func (s *Server) decodeChange(ctx context.Context, writer http.ResponseWriter, body []byte, target any) error {
-	return cmp.Or(decodeBody(body, target), s.confirmToken(ctx, writer))
+	if err := decodeBody(body, target); err != nil {
+		return err
+	}
+	if err := s.Elector.WaitForRecentRevocations(ctx); err != nil {
+		return err
+	}
+	return recheckToken(writer)
 }
 
 // convertChangeError returns the response to a request that may have changed the ledger, and that is safe to repeat.

@@ -259,7 +259,10 @@ func (s *Server) executeDecisionMessage(ctx context.Context, x *exchange) ([]tra
 	if err != nil {
 		return nil, err
 	}
-	if err := s.verifyCaller(ctx, x); err != nil {
+	if err := s.Elector.WaitForRecentRevocations(ctx); err != nil {
+		return nil, err
+	}
+	if err := x.attempt.VerifyCaller(ctx); err != nil {
 		return nil, err
 	}
 	decisions, err := s.resolveDecisions(ctx, stated)

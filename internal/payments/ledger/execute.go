@@ -33,7 +33,9 @@ func (ledger *Ledger) executeInstruction(request *application.Request, index int
 	var result payment.Result
 	result.Reason, result.IsUnfenced = ledger.admitTransfer(request, instruction)
 	switch {
-	case result.Reason != payment.ReasonNone || instruction.Kind == payment.KindRefusal:
+	case result.Reason != payment.ReasonNone:
+	case instruction.Kind == payment.KindRefusal:
+		s.addRevocation(request.Member, instruction.CopyRefusal())
 	case instruction.Purpose.IsLiquidity():
 		ledger.executeLiquidity(request, index, instruction, &debtor, &creditor, &result)
 	case instruction.IsCancellation:
@@ -212,6 +214,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	}
 	if member, isValid := payment.DecodeQueryLastUndated(query); isValid {
 		return payment.AppendResult(nil, ledger.state.queryLastUndated(caller.Member, member)), nil
+	}
+	if payment.IsQueryRevocations(query) {
+		return payment.EncodeRevocations(ledger.state.revocations[caller.Member]), nil
 	}
 	if response := ledger.queryEnvelopes(caller.Member, instruction.Kind, query); response != nil {
 		return response, nil

@@ -35,6 +35,7 @@ type state struct {
 	// codes that it has mapped in a trial cluster without an assignment.
 	formerMappings          formerMappingTable
 	unassignedMappingCounts []uint16
+	revocations             revocationTable
 	// handovers is in ascending order of RecipientKey.
 	handovers []payment.KeyHandover
 	// encodedSize is that of the last snapshot, so that the next allocates once.

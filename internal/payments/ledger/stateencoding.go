@@ -28,7 +28,7 @@ import (
 //	from version 3, the list of recovery
 //	from version 4, the lists of evictionFilter, of undatedFilter, of evictedLiquidity for unheld rejections, and of statusOrderEntry
 //	from version 5, the version (1 byte), the bankCodeTable, the reservationTable, and the list of payment.KeyHandover
-//	from version 6, the lists of formerMapping, of unassignedMappingCounts and of encodedRetention, and the linkKey
+//	from version 6, the lists of formerMapping, of unassignedMappingCounts and of encodedRetention, the linkKey, and the revocationTable
 //	last, and only with participants, the section of appendParticipants
 type (
 	encodedSchedule struct {
@@ -99,6 +99,7 @@ func (s *state) encode(balancePageCount int) []byte {
 		buffer = appendList(buffer, s.unassignedMappingCounts)
 		buffer = s.appendRetentions(buffer)
 		buffer = appendValue(buffer, &s.linkKey)
+		buffer = s.revocations.appendEncoding(buffer)
 	}
 	buffer = s.appendParticipants(buffer)
 	s.encodedSize = len(buffer)
@@ -218,6 +219,7 @@ func (d *stateDecoder) decodeVersionedSections(s *state, accountCount int) {
 		s.unassignedMappingCounts = decodeList[uint16](d)
 		d.decodeRetentions(s.payers)
 		d.decodeValue(&s.linkKey)
+		s.revocations = d.decodeRevocations()
 	}
 }
 

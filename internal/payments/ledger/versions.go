@@ -78,6 +78,8 @@ const (
 	versionConcurrentSettings = 6
 	// versionMaskedLinks hides the distance in each payment.Link under the linkKey.
 	versionMaskedLinks = 6
+	// versionRevocations holds each member's latest revocations of API tokens.
+	versionRevocations = 6
 )
 
 // versionMigrations holds what must happen to the state, once, when a version activates.
