@@ -70,6 +70,22 @@ func TestSuccessorReadsAFormerParticipantsPaymentsAfterTheHandover(t *testing.T)
 	requireContains(t, c.runCommand(successor, "export payments --offline"), "for opening")
 }
 
+// W3743
+func TestHistoryFromBeforeARotationHidesNoDetails(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	requireContains(t, runViewsync(t, c.getArguments(0, "submit "+writeTemporaryFile(t, formatPrivateMessage("p")))...).stdout, "p,settled,")
+	requireContains(t, c.runCommand(1, "export payments"), privateTexts...)
+	require.NoError(t, c.Stop(1))
+	requireContains(t, c.runCommand(1, "export payments --offline"), privateTexts...)
+	c.runCommand(1, "keys rotate")
+	requireFailure(t, "lacks the handovers", c.getArguments(1, "export payments --offline")...)
+	require.NoError(t, c.Start(1))
+	c.waitForVoters(c.ListIDs()...)
+	requireContains(t, c.runCommand(1, "export payments"), privateTexts...)
+	require.NoError(t, c.Stop(1))
+	requireContains(t, c.runCommand(1, "export payments --offline"), privateTexts...)
+}
+
 func TestUnreadableKeyFileHidesNoDetails(t *testing.T) {
 	c := startGovernedCluster(t, 0)
 	c.submitPayment(1, "the-gateway-has-started", 1, 2)

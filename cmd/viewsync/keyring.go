@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -72,6 +73,21 @@ func verifyDuringAudit(replica *audit.Replica, ctx context.Context, ledger appli
 	return nested.VerifyAfterGaps(ctx, ledger)
 }
 
+// checkGatewayKeyIsListed fails if the directory's gateway key is newer than the block at lastSequence, because the history up to
+// that block then lacks the handovers to it.
+func checkGatewayKeyIsListed(directory *config.Directory, epochs *protocol.Epochs, lastSequence protocol.Sequence) error {
+	committee := epochs.Latest()
+	for committee.Epoch > 0 && committee.Base.Sequence >= lastSequence {
+		committee = epochs.GetCommittee(committee.Epoch - 1)
+	}
+	key, _ := directory.ReadOptionalKey(config.GatewayKeyFileName) // The keyring reports a file that it needs and cannot read.
+	if key == nil || envelope.ListGatewayKeys(committee, protocol.MemberID(directory.Self.ID), nil).FindIndex(key) >= 0 {
+		return nil
+	}
+	return fmt.Errorf("the history ends at block %d, before %s came into force, and so lacks the handovers of earlier keys; let the replica catch up "+
+		"and, for --archive-only, archive the later blocks, or use a copy of the directory with the earlier key", lastSequence, config.GatewayKeyFileName)
+}
+
 // newOfflineKeyring returns the keyring for the audit of a stopped replica, and sets replica.OnEpochs and OnParticipants.
 // A key is handed over after its payments, so the first envelope that may need a handover costs an audit of its own.
 func newOfflineKeyring(ctx context.Context, directory *config.Directory, replica *audit.Replica, verify verifyFunc) *envelope.Keyring {
@@ -85,11 +101,12 @@ func newOfflineKeyring(ctx context.Context, directory *config.Directory, replica
 		second := *replica
 		second.OnExecuted = func(*protocol.FullBlock, protocol.BlockResults) error { return nil } // OnParticipants needs it.
 		final := watchAuditedKeys(directory, &second)
-		if _, err := verify(&second, ctx, ledger); err != nil {
+		report, err := verify(&second, ctx, ledger)
+		if err != nil {
 			return nil, err
 		}
 		reached.Store(final)
-		return ledger, nil
+		return ledger, checkGatewayKeyIsListed(directory, final.epochs.Load(), report.LastSequence)
 	})
 	keyringConfig := newKeyringConfig(directory, &envelope.ClusterDirectory{
 		EpochDirectory: envelope.EpochDirectory{GetEpochs: func() *protocol.Epochs { return reached.Load().epochs.Load() }},

@@ -1,0 +1,13 @@
+# W3743: stored history from before a rotation hid a member's own details
+
+An independent test of the operator's tools found it. After `keys rotate`, `statement --archive-only` printed each of the member's payments as `unreadable`, without its reference, and exited with 0.
+So did `statement --offline` and `export payments --offline` at a replica that had been stopped before the rotation. The running replica showed the details.
+
+**Cause.** These commands take the handovers from the ledger that their audit rebuilds. That history ended before the rotation, and a missing handover counted as a lost key.
+
+**Fix.** If an envelope needs a handover, and `gateway.key` is in no epoch up to the last audited block, the command fails and names the remedy. The details cannot be shown, because the earlier key is overwritten
+and its handover is only in a later block. Asking the cluster was rejected, since these commands must work without one. A directory without `gateway.key` still shows `unreadable`, which is then true.
+
+**What remains.** A history that ends after the key came into force and before a handover cannot be told from a lost key. After a rotation that is a few blocks.
+
+**Test.** `TestHistoryFromBeforeARotationHidesNoDetails`.
