@@ -29,6 +29,7 @@ The first design forgot them with the window, and the README's first example is 
 The objection to a second outbox was that one offline block stops the successor for good. It now stops only undated payments and fenced lookups of unknown IDs, until f+1 replicas have the file back,
 and the error names the block. Going ahead without it was rejected, because that is the double payment. A dated payment is no copy of an undated one, so it waits for at most the first 10 s.
 
+No link leads to a payment of protocol version 1, so the query also names the member's last block of that version, and the index reads every block up to it ([W3744](bugs/w3744-successor-and-version-1.md)).
 The range doubles up to 128 blocks while each link points just below it, and is one block otherwise. The outcome of a reservation comes from the predecessor's own outcome record, which is in the same chain.
 Beside replicas of v0.5.0, which lack the query, payments go ahead as before until version 6 is active, and the gateway asks again each second ([W3741](bugs/w3741-successor-after-the-upgrade.md)).
 

@@ -106,3 +106,20 @@ func TestNoReplicaOfVersion6CanWaiveTheUndatedPayments(t *testing.T) {
 	cluster.lacksUndatedQuery.Store(false)
 	successor.requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
 }
+
+// W3744
+func TestSuccessorRepeatsAPaymentOfVersion1(t *testing.T) {
+	for _, hasLaterPayment := range []bool{false, true} {
+		t.Run(fmt.Sprint("with a later undated payment: ", hasLaterPayment), func(t *testing.T) {
+			t.Parallel()
+			cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+				c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), newTransfer("gateway key"))
+				c.payInVersion1(c.directories[0].Self.GetClientKeyID(), newTransfer("client key"))
+			})
+			if hasLaterPayment {
+				cluster.startPayer().requireSettled(newPayment("later", "1"))
+			}
+			cluster.startSuccessor().requireOutcomes("repeated repeated settled", newPayment("gateway key", "1"), newPayment("client key", "1"), newSuccessorPayment("own"))
+		})
+	}
+}

@@ -31,16 +31,20 @@ func getOutcomeKey(reservation payment.Position) string {
 // readUndatedRecords continues the index until it is complete.
 func (x *Index) readUndatedRecords(ctx context.Context) error {
 	cursor, _ := x.decodeState(x.store.GetState()) // openStore has validated it.
-	last := x.retirement - min(cursor, x.retirement)
+	if cursor >= x.retirement {
+		return nil
+	}
+	lastLinked, lastOfVersion1, err := x.queryLastUndated(ctx)
+	if err != nil {
+		return err
+	}
+	if x.isQueryUnsupported.Load() {
+		x.publishStore(x.store, cursor) // This wakes the lookups that isWaived releases.
+		return nil
+	}
+	last := x.retirement - cursor
 	if cursor == 0 {
-		var err error
-		if last, err = x.queryLastUndated(ctx); err != nil {
-			return err
-		}
-		if x.isQueryUnsupported.Load() {
-			x.publishStore(x.store, 0) // This wakes the lookups that isWaived releases.
-			return nil
-		}
+		last = max(lastLinked, lastOfVersion1)
 		x.publishStore(x.store, x.retirement-last)
 		x.isEmpty.Store(last == 0)
 	}
@@ -50,7 +54,8 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("read the undated payments of former member %d in blocks %d to %d, which f+1 replicas must have online: %w", x.Identity.Member, first, last, err)
 		}
-		switch last = getPreviousUndated(entries, first); {
+		// No link leads to a payment of protocol version 1.
+		switch last = max(getPreviousUndated(entries, first), min(lastOfVersion1, first-1)); {
 		case last > 0:
 			cursor = x.retirement - last
 		case len(entries) > 0:
@@ -90,22 +95,21 @@ func (x *Index) isWaived() bool {
 	return x.isQueryUnsupported.Load() && x.Reader.GetEpochs().Latest().Version < protocol.Version6
 }
 
-// queryLastUndated returns a block after which the former member has no undated record, or 0 if there is none to read.
-// It sets isQueryUnsupported.
-func (x *Index) queryLastUndated(ctx context.Context) (protocol.Sequence, error) {
+// queryLastUndated returns the blocks in the answer to payment.AppendQueryLastUndated, and sets isQueryUnsupported.
+func (x *Index) queryLastUndated(ctx context.Context) (lastLinked, lastOfVersion1 protocol.Sequence, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	x.Reader.RaiseMinimumSequence(x.retirement)
 	answer, err := x.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryLastUndated(nil, uint16(x.Identity.Member)))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	result, err := payment.DecodeResult(answer)
 	x.isQueryUnsupported.Store(result.Reason == payment.ReasonMalformed)
 	if err == nil && result.Reason != payment.ReasonNone && !x.isWaived() {
 		err = fmt.Errorf("the query for the undated payments of former member %d has the reason %s", x.Identity.Member, result.Reason)
 	}
-	return min(protocol.Sequence(result.LastSequence), x.retirement), err
+	return min(protocol.Sequence(result.LastSequence), x.retirement), protocol.Sequence(result.Version1Sequence), err
 }
 
 // scanUndatedRecords returns the former member's records of the blocks first through last that never expire, in order.

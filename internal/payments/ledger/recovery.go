@@ -52,7 +52,13 @@ func (s *state) queryLastUndated(caller, member int) payment.Result {
 	if s.isParticipant(caller) || member >= len(s.recoveries) {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
-	return payment.Result{LastSequence: s.getLastUndatedSequence(member)}
+	result := payment.Result{LastSequence: s.getLastUndatedSequence(member)}
+	for _, key := range s.keys {
+		if int(key.Member) == member {
+			result.Version1Sequence = max(result.Version1Sequence, key.Version1Sequence)
+		}
+	}
+	return result
 }
 
 // linkUndatedTransfer returns Result.LastSequence of a recorded transfer without a date.
