@@ -18,8 +18,6 @@ const (
 	heavyBytesPerSecond = 12 << 20
 	// rejoinBytesPerSecond still carries that payload, with envelopes, beside the equal shares of f faulty lanes.
 	rejoinBytesPerSecond = 6656 << 10
-	// deadlineBytesPerSecond carries 40,000 instant payments a second even at peers.MinSustainedShare.
-	deadlineBytesPerSecond = 34 << 20
 	// lightBytesPerSecond is too little to be the result of the limit, so it lifts the limit.
 	lightBytesPerSecond = heavyBytesPerSecond * 2 / 5
 	// rateRetention is the least part of the unlimited rate that outlasts a measurement. A load below the cluster's
@@ -125,15 +123,6 @@ func (h *headroom) computeFairShare() float64 {
 
 // isLoadHeavy reports whether the cluster exceeded heavyBytesPerSecond in the last period without a limit.
 func (h *headroom) isLoadHeavy() bool { return h.unlimitedRate > 0 }
-
-// getProtectedShare returns deadlineBytesPerSecond as a share of the cluster's unlimited rate while the application's requests
-// have deadlines, and otherwise 0. A limit makes those expire, and a voter that merely lags is not worth that.
-func (h *headroom) getProtectedShare() float64 {
-	if !h.isLoadHeavy() || h.runtime.NeedsPreciseTime == nil || !h.runtime.NeedsPreciseTime() {
-		return 0
-	}
-	return deadlineBytesPerSecond / h.unlimitedTotalRate
-}
 
 // updateLimit is called at each tick with the result of peers.Table.UpdateLoadShare.
 func (h *headroom) updateLimit(share float64) {

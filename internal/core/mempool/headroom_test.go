@@ -246,15 +246,3 @@ func TestNoClaimedLagKeepsARateFromBeingMeasuredAgain(t *testing.T) {
 		}
 	}
 }
-
-func TestInstantLoadIsProtectedOnlyWhileRequestsHaveDeadlines(t *testing.T) {
-	const instantBytesPerSecond = 40_000 * 560
-	clock, hasDeadlines := &manualClock{now: time.Second}, false
-	h := newHeadroom(environment.Runtime{Environment: clock, NeedsPreciseTime: func() bool { return hasDeadlines }}, fixture.NewCommittee(4), 0)
-	h.recordCommit(&protocol.BatchRef{Size: instantBytesPerSecond})
-	clock.now += time.Second
-	h.updateLimit(1)
-	require.Equal(t, h.getProtectedShare(), 0)
-	hasDeadlines = true
-	require.Equal(t, h.getProtectedShare()*peers.MinSustainedShare > 1, true)
-}

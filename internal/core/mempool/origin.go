@@ -312,7 +312,8 @@ func (o *Origin) Tick() {
 		o.recordDelivery()
 	}
 	o.timing.SetOwnHeldWeight(o.lane.weight)
-	o.headroom.updateLimit(o.lanes.peers.UpdateLoadShare(o.headroom.isLoadHeavy(), o.headroom.getProtectedShare()))
+	hasDeadlines := o.runtime.NeedsPreciseTime != nil && o.runtime.NeedsPreciseTime()
+	o.headroom.updateLimit(o.lanes.peers.UpdateLoadShare(o.headroom.isLoadHeavy(), hasDeadlines))
 	o.lanes.updateCongestion(o.isCongested() || o.timing.GetLinkBacklog() > o.timing.GetTargetLatency())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
 		// An earlier process has used this incarnation.

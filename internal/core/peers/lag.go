@@ -19,6 +19,10 @@ const (
 	freeLagTimeouts   = 0.3
 	halfShareTimeouts = 0.9
 	maxLagTimeouts    = 3
+	// A voter is slow from a lag of slowLagTimeouts, until its lag has been within freeLagTimeouts for slowMemoryTimeouts.
+	// The stalls of a machine that keeps up on average stay below the first, and the last outlasts an overshoot of the share.
+	slowLagTimeouts    = 1.5
+	slowMemoryTimeouts = 2
 	// minAbsence is the silence from which a voter is absent, and has no lag.
 	minAbsence = 1500 * time.Millisecond
 	// maxRejoinTime is how long a voter may use its reserve after an absence.
@@ -52,6 +56,8 @@ type lagMeter struct {
 	unexecuted []certifiedSample
 	// reportedAt is the time of the last report.
 	reportedAt time.Duration
+	// slowUntil ends the period in which the voter is slow; see slowLagTimeouts.
+	slowUntil time.Duration
 	// reserveUntil ends the period in which the voter may use reserve.
 	reserveUntil time.Duration
 	reserve      tokenbucket.Bucket
@@ -88,29 +94,34 @@ func (t *Table) RecordOwnProgress(lastExecuted protocol.Sequence, isVoting bool)
 }
 
 // UpdateLoadShare returns the load share, from 0 to 1. It is called at each tick. The share is 1 unless isLoadHeavy.
-// Only a voter that returns from an absence causes a share below protectedShare. If that is above 1, it multiplies such a share.
-func (t *Table) UpdateLoadShare(isLoadHeavy bool, protectedShare float64) float64 {
+// A limit makes requests with deadlines expire, so with hasDeadlines only the lags of slow voters count.
+func (t *Table) UpdateLoadShare(isLoadHeavy, hasDeadlines bool) float64 {
 	// burstShare is the lowest share of the voters that the shared reserve may pay for.
 	burstShare := 1.0
-	rejoinShare := 1.0
 	share := 1.0
 	for _, voter := range t.committee.ListVoters() {
 		if !t.updateLag(voter, isLoadHeavy) || !isLoadHeavy {
 			continue
 		}
-		meter := &t.peers[voter].lag
-		claimedShare := computeShare(float64(meter.getLag()) / float64(t.committee.BaseTimeout))
+		meter, now := &t.peers[voter].lag, t.clock.Now()
+		lagTimeouts := float64(meter.getLag()) / float64(t.committee.BaseTimeout)
+		if lagTimeouts >= slowLagTimeouts || now < meter.slowUntil && lagTimeouts > freeLagTimeouts {
+			meter.slowUntil = now + slowMemoryTimeouts*t.committee.BaseTimeout
+		}
+		if hasDeadlines && now >= meter.slowUntil {
+			continue
+		}
+		claimedShare := computeShare(lagTimeouts)
 		switch {
-		case t.clock.Now() < meter.reserveUntil:
-			rejoinShare = min(rejoinShare, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
+		case now < meter.reserveUntil:
+			share = min(share, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
 		case claimedShare > 0:
 			burstShare = min(burstShare, claimedShare)
 		default:
 			share = min(share, MinSustainedShare)
 		}
 	}
-	share = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, max(burstShare, protectedShare)))
-	t.timing.loadShare = min(max(share, protectedShare), rejoinShare*max(protectedShare, 1), 1)
+	t.timing.loadShare = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, burstShare))
 	return t.timing.loadShare
 }
 
