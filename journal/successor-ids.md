@@ -54,9 +54,11 @@ paying session, and each claim reads the predecessors. Under version 5, whose ru
 
 ## While the index is built
 
-Waiting is safe, but the build takes hours in a busy cluster, and cannot end while a block is offline. Nothing tells a gateway which of its accounts are inherited, and a
-bank code can be mapped to another account, so the debtor cannot exempt a payment. A date after the predecessor's last day can: such a payment is no copy. It still waits for the first
-10 s, so that a resend with a new date is caught wherever the build is quick.
+Every payment waits for the index of the window. Its build takes hours in a busy cluster, and cannot end while one of those blocks is offline, but it is not needed once the day of the removal has left the window.
+Nothing tells a gateway which of its accounts are inherited, and a bank code can be mapped to another account, so the debtor cannot exempt a payment.
+
+The first design let a payment go ahead after 10 s if it was dated after the predecessor's last day, since it is then no exact copy. A program that dates each attempt anew paid twice that way, where
+its own outbox would have answered `duplicate_id`. The exemption is deleted. It had never applied on the day of the removal itself.
 
 ## Cursors
 
@@ -73,7 +75,7 @@ to each fenced 404 of a member with a replica.
 ## What remains
 
 - Under protocol version 5, a resend in the second between the motion and the gateway's poll. Only an ordered read before each payment could close that, and version 6 does.
-- A resend under a later date while the index is being built. Waiting would stop all of a busy successor's payments for hours, and promise 6 requires the first date.
-- A resend or a cursor that reaches the new gateway before the motion. That gateway cannot know that the accounts will be its own.
+- An undated payment from before the window that is resent with a date while the index of undated payments is incomplete. Waiting would stop every payment of the successor for as long as an old block is offline, and promise 6 requires the same request.
+- A resend or a cursor that reaches the new gateway before the motion. No fix exists: the gateway's inputs equal those of a run in which the motion never comes, and there the account is another member's and the cursor its own. The resend is rejected and pays nothing.
 - A payment that was still reserved in the last block of a removed voter or observer gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks.
 - A cursor that is unread across two reassignments gets the payments of its own member and of the last owner, and not those of the owner in between. The ledger stores only the last owner.

@@ -122,7 +122,7 @@ func TestSuccessorRefusesAPaymentThatItCannotCompare(t *testing.T) {
 	waitForOutcome()
 }
 
-func TestOnlyALaterDateBypassesAnIncompleteIndexOfAPredecessor(t *testing.T) {
+func TestPaymentsWaitForTheIndexOfAPredecessorAndNameIt(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	resent := cluster.newDatedPayment("resent", 0)
 	cluster.missingSequence.Store(uint64(cluster.startPayer().requireSettled(resent).Sequence))
@@ -130,16 +130,14 @@ func TestOnlyALaterDateBypassesAnIncompleteIndexOfAPredecessor(t *testing.T) {
 	cluster.advanceDays(1)
 	later := newSuccessorPayment("later")
 	later.Date = cluster.chain.GetTime().Format(time.DateOnly)
-	require.WaitUntil(t, time.Minute, "a payment with a later date settles", func() bool {
-		var outcome api.Outcome
-		err := successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=1000", later, &outcome)
-		return err == nil && outcome.Status == payment.StatusSettled
-	})
 	const cause = "payments of former member 0"
-	successor.requireError(http.MethodPost, "/v1/payments?timeout_ms=1000", resent, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, cause)
+	for _, submitted := range []api.Payment{resent, later} {
+		successor.requireError(http.MethodPost, "/v1/payments?timeout_ms=1000", submitted, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, cause)
+	}
 	successor.requireError(http.MethodGet, "/v1/payments/resent?timeout_ms=1000", nil, http.StatusServiceUnavailable, api.CodeUnavailable, cause)
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, resent)().Repeated, true)
+	successor.requireSettled(later)
 }
 
 func TestGatewayLearnsOfAFormerParticipantUnderVersion5(t *testing.T) {

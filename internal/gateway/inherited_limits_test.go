@@ -63,14 +63,15 @@ func TestResendWithALaterDateWaitsForTheIndexOfAPredecessor(t *testing.T) {
 	cluster.reassignAccounts(protocol.MaxVersion)
 	successor := cluster.startSuccessor()
 	cluster.advanceDays(1)
-	var outcome api.Outcome
-	require.WaitUntil(t, time.Minute, "the resend has an outcome", func() bool {
-		return successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=1000", cluster.newDatedPayment("early", 0), &outcome) == nil
-	})
+	// An earlier build let the resend go ahead after 10 s.
+	resent := cluster.newDatedPayment("early", 0)
+	for _, timeout := range []string{"10500", "1000"} {
+		successor.requireError(http.MethodPost, "/v1/payments?timeout_ms="+timeout, resent, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "payments of former member 0")
+	}
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, original)().Repeated, true)
-	// An attempt that timed out may have executed, so only the position shows whose outcome this is.
-	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.Equal(t, outcome.Sequence, sequence) })
+	successor.requireOutcomes("duplicate_id", resent)
+	cluster.requireTotalPaid(200)
 }
 
 func TestNewGatewayDoesNotRejectASettledPaymentBeforeTheMotion(t *testing.T) {

@@ -24,6 +24,8 @@
   The gateway now probes the oldest of those blocks, reports `gateway_recovery_history_offline`, and so fails that command (`TestStatusNamesAnOfflineBlockWithAnUndatedPaymentOfAPredecessor`). The wait itself remains.
   On five real replicas with business days of 3 s, all 600 resends of a removed voter's payments settled again before the fix, and none after it, also after a restart. Building the index and repeating them took 1.4 s.
   Tests: `internal/gateway/inherited_undated_test.go`.
+- **A resend with a later date** settled again while the index of the window was incomplete. It now [waits like any other payment](../successor-ids.md#while-the-index-is-built), which costs a successor its dated payments
+  for the whole build, also on the days after the removal. `TestResendWithALaterDateWaitsForTheIndexOfAPredecessor` was expected to fail. Another test required the exemption, and now requires the wait.
 - **Open: the index of undated payments needs its blocks again after a lost disk, and after a key rotation while the gateway is stopped.** An independent check suspected the second, and four real replicas showed it:
   undated payments got 504 and fenced lookups 503 until the files were back, and the resend then got its first outcome. A gateway that ran during the rotation kept its index, also after a kill 20 s later.
   [The design](../successor-ids.md#undated-payments) says why neither has a small fix. Expected failures: `TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline` and

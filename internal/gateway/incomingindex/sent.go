@@ -28,8 +28,8 @@ const (
 // maxTransactionMatches suffices to show that a transaction ID is ambiguous.
 const maxTransactionMatches = 2
 
-// laterDateDelay is how long an incomplete index delays payments that are dated after its member's last day.
-const laterDateDelay = 10 * time.Second
+// undatedIndexDelay is how long an incomplete index of undated payments delays dated ones.
+const undatedIndexDelay = 10 * time.Second
 
 // decodeSentInstruction decodes entry into instruction, and reports whether it is a payment or return that has used up its ID.
 // The ledger itself holds the IDs of fundings and defundings.
@@ -82,12 +82,10 @@ func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
 	return unexpired
 }
 
-// CanBypass reports whether a payment with date need not wait for the index, whose build may take hours or lack a block.
-// A payment that is dated after the former member's last day is no copy of one of its payments, and no dated one is that of an undated one.
+// CanBypass reports whether a payment with date need not wait for the index. That of undated payments may lack an offline block
+// for any time, and no dated payment is a copy of one of them.
 func (x *Index) CanBypass(date payment.Date) bool {
-	day := x.retirementDay.Load()
-	isNoCopy := x.isUndated && date != 0 || day != nil && date > *day
-	return isNoCopy && time.Since(x.creationTime) > laterDateDelay && !x.IsComplete()
+	return x.isUndated && date != 0 && time.Since(x.creationTime) > undatedIndexDelay && !x.IsComplete()
 }
 
 // FindSent returns, for each subject, the latest outcome of a payment with that identifier which the former member sent from
