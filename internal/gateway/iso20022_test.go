@@ -34,7 +34,7 @@ func formatOriginalGroup(messageID string) string {
 }
 
 func formatStatusRequest(transactions ...string) string {
-	return "<Document><FIToFIPmtStsReq><GrpHdr/>" + formatOriginalGroup("M") +
+	return "<Document><FIToFIPmtStsReq><GrpHdr/>" + formatOriginalGroup("m") +
 		"<TxInf>" + strings.Join(transactions, "</TxInf><TxInf>") + "</TxInf></FIToFIPmtStsReq></Document>"
 }
 

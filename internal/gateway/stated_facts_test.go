@@ -273,16 +273,6 @@ func TestStatusRequestTellsARefusedTransactionFromTheSavedOneByEachIdentifier(t 
 	payer.requireReport("", formatStatusRequestOf("third", transactionElement+uetrElement), "tx PDNG NARR mismatch")
 }
 
-// The ledger stores no MsgId, and no gateway has seen the second message.
-func TestStatusRequestTellsMessagesApartByMsgIdAlone(t *testing.T) {
-	payer := newScriptedCluster(t).startPayer()
-	payer.requireReport("", formatTransferMessage(formatTransaction("tx", "")), "tx ACSC")
-	response := payer.sendRequest(http.MethodPost, api.ISO20022Path, formatStatusRequestOf("never-sent", transactionElement))
-	defer response.Body.Close()
-	summary := summarizeReport(t, payer.readValidResponse(response))
-	knownbug.ExpectFailure(t, "W3004", func(t testing.TB) { require.Equal(t, summary, "tx PDNG NARR mismatch") })
-}
-
 // No record says whether submit of v0.4.0 has omitted the details of its payment.
 func TestAddedDetailsAreOtherContentInAnUpgradedCluster(t *testing.T) {
 	cluster := newScriptedClusterOfVersion(t, protocol.Version4)

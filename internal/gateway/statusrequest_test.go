@@ -15,7 +15,7 @@ const transactionElement = "<OrgnlTxId>tx</OrgnlTxId>"
 
 // formatStatusRequestOf is formatStatusRequest with messageID as OrgnlMsgId.
 func formatStatusRequestOf(messageID string, transactions ...string) string {
-	return strings.Replace(formatStatusRequest(transactions...), formatOriginalGroup("M"), formatOriginalGroup(messageID), 1)
+	return strings.Replace(formatStatusRequest(transactions...), formatOriginalGroup("m"), formatOriginalGroup(messageID), 1)
 }
 
 func newPaymentOfTransaction(id, amount string) api.Payment {
@@ -120,7 +120,7 @@ func TestStatusRequestOfThePayeeDoesNotDenyAnIncomingPayment(t *testing.T) {
 	cluster.startPayer().requireSettled(submitted)
 	payee := cluster.startGateway(1)
 	for _, group := range []string{"", formatOriginalGroup("NOTPROVIDED"), formatOriginalGroup("notprovided")} {
-		request := strings.Replace(formatStatusRequest(transactionElement, "<OrgnlUETR>"+isoUETR+"</OrgnlUETR>"), formatOriginalGroup("M"), group, 1)
+		request := strings.Replace(formatStatusRequest(transactionElement, "<OrgnlUETR>"+isoUETR+"</OrgnlUETR>"), formatOriginalGroup("m"), group, 1)
 		payee.requireReport("", request, "tx PDNG NARR direction, PDNG NARR direction")
 	}
 }
@@ -128,5 +128,5 @@ func TestStatusRequestOfThePayeeDoesNotDenyAnIncomingPayment(t *testing.T) {
 func TestStatusRequestWithoutAMessageIDReportsASentPayment(t *testing.T) {
 	payer := newScriptedCluster(t).startPayer()
 	payer.requireSettled(newPayment("tx", "1"))
-	payer.requireReport("", strings.Replace(formatStatusRequest(transactionElement), formatOriginalGroup("M"), "", 1), "tx ACSC")
+	payer.requireReport("", strings.Replace(formatStatusRequest(transactionElement), formatOriginalGroup("m"), "", 1), "tx ACSC")
 }

@@ -60,15 +60,27 @@ own outbox, and only the path for its own payments probed them. `listHolders` no
 
 Tests: `internal/gateway/inherited_messages_test.go`.
 
-**It has reached none.** That stays open. The request then has the same bytes, and the cluster the same state, as if the saved payment had come in the named message, unless that payment stored its `MsgId`. These places were examined.
+**It has reached none.** The request then has the same bytes, and the cluster the same state, as if the saved payment had come in the named message, unless that payment stored its `MsgId`. These places were examined.
 
 | Where | Why not |
 |---|---|
 | A field of the transfer | It is a new encoding, which gateways of v0.5.0 take for a malformed instruction |
 | A field of the envelope | `SetPlaintext` of v0.5.0 calls an unknown field, or padding that is not zero, unreadable, so the payee would lose the reference |
 | The envelope's salt | Its 48 bits would have to mark the salt as a digest, hold the digest, and still keep each key unique. A payment without an envelope has none |
-| A record beside each transaction | It doubles the instructions of every ISO 20022 payment. One for each message does so for instant payments, and cannot tell an unseen message from one that `submit` or an earlier release has sent |
+| A record for each message | It cannot tell an unseen message from one that `submit` or an earlier release has sent |
+| **A record beside each transaction** | Chosen, although it doubles the instructions of every ISO 20022 payment |
 | The gateway's memory or disk | A standby and a rebuilt outbox lack it, so the answer would depend on the gateway |
 | `PDNG` for each request that states only `TxId` and `MsgId` | That is the smallest valid request, and ISO 20022 makes `TxId` unique |
 
-The first option works in a protocol version that refuses gateways of v0.5.0. Expected failure: `TestStatusRequestTellsMessagesApartByMsgIdAlone`.
+The **origin record** is a refusal record in the request that signs the transaction, so it adds no commit. Its subject is a digest of the signed instruction, and its digest covers the `MsgId`.
+A pacs.028 without a UETR gets `PDNG` with `mismatch` if the payment has such records and none is of the named message. A resend of the same transaction under a new `MsgId` adds a record, up to 16.
+That waits for at most a second, since a known outcome needs no quorum. If it fails, requests that name the new message get `PDNG` until the next resend.
+
+**Cost.** One more instruction of 41 bytes, and one more record in the outbox, for each transaction that the ISO 20022 endpoint executes. JSON payments and files cost nothing. A repeat takes two more reads of the outbox.
+A pacs.028 that states a wrong `OrgnlMsgId` no longer gets a final status. The tests' own requests named `M` for a message `m`, and were corrected.
+
+Tests: `internal/gateway/message_origin_test.go`, whose first was expected to fail.
+
+**No fix exists** for a payment that came as JSON, from `submit` or through a gateway of v0.5.0, because no upgraded gateway ever saw a `MsgId` for it. A request that names the file's own message and one that names an
+unseen message then differ only in a value that nothing stores, and the first must get the outcome. Expected failure: `TestStatusRequestTellsAnUnseenMessageFromAPaymentWithoutAMessage`.
+Sending the `MsgId` from `submit` would be a new field of the API. A payment also lacks its record if a later one of its request had an outdated envelope, which stops the session.

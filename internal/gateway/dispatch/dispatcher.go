@@ -129,8 +129,9 @@ func (d *dispatcher) sendRequests(allowsPartial bool) (hasPartial bool, err erro
 			return false, err
 		}
 		if len(operations) > 0 {
+			operations, instructions := d.appendOriginRecords(operations, d.listInstructions(operations))
 			groups = append(groups, operations)
-			requests = append(requests, d.listInstructions(operations))
+			requests = append(requests, instructions)
 			d.requestCount++
 			d.operationCount += len(operations)
 		}

@@ -62,6 +62,8 @@ type Attempt struct {
 	Isolation Isolation
 	// TokenName names the caller's bearer token in the audit log. A standby of v0.4.0 sends none.
 	TokenName string
+	// MessageIDs, unless it is nil, maps the payment ID of each row to the MsgId of its ISO 20022 message. It is immutable.
+	MessageIDs map[string]string
 	// CheckCaller, unless it is nil, runs directly before the rows are queued.
 	CheckCaller func(context.Context) error
 	// OnAccepted, unless it is nil, runs on the submitting goroutine once the rows are queued and cannot be withdrawn. They

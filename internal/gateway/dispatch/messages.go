@@ -1,7 +1,7 @@
 package dispatch
 
-// No payment stores the MsgId of its ISO 20022 message. When a message is refused because another payment holds its TxId or UETR,
-// a record keeps that fact instead. See journal/bugs/w3004-status-from-partial-match.md.
+// Not every payment has an origin record. When a message is refused because another payment holds its TxId or UETR,
+// a record therefore keeps that fact too. See journal/bugs/w3004-status-from-partial-match.md.
 
 import (
 	"context"

@@ -217,6 +217,18 @@ func (q *queue) prependGroup(rows []Row) ([]*operation, *group) {
 	return added.operations, added
 }
 
+// addTakenRecords returns operations for rows, which have no subjects, as if takeRequest had returned them.
+func (q *queue) addTakenRecords(rows []Row) []*operation {
+	added := &group{}
+	added.allocateOperations(len(rows))
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for index := range rows {
+		q.addOperation(added, &rows[index], roleRecord)
+	}
+	return added.operations
+}
+
 // abandonGroup removes the unsent operations of a request that has ended, unless they have subjects. A retry joins
 // the operation of a payment, but would add any other instruction again.
 func (q *queue) abandonGroup(abandoned *group) {
@@ -296,15 +308,20 @@ func (q *queue) listSendableGroups(yield func(*group) bool) {
 }
 
 func (q *queue) measureRequest() (count int, isFull bool) {
-	size := 0
+	size, instructionCount := 0, 0
 	for current := range q.listSendableGroups {
 		for _, next := range current.operations {
 			size += binary.MaxVarintLen16 + next.getMaxSize()
-			if size > q.maxRequestSize {
+			instructionCount++
+			if current.attempt.MessageIDs != nil {
+				size += binary.MaxVarintLen16 + maxOriginRecordSize
+				instructionCount++
+			}
+			if size > q.maxRequestSize || instructionCount > protocol.MaxRequestInstructions {
 				return count, true
 			}
 			count++
-			if count == protocol.MaxRequestInstructions {
+			if instructionCount == protocol.MaxRequestInstructions {
 				return count, true
 			}
 		}

@@ -37,20 +37,13 @@ func (t *Term) RecordRevocations(ctx context.Context, hashes []RevokedHash) erro
 
 // FindRevocations returns those of hashes for which outbox holds a record of RecordRevocations.
 func (m *ReadMonitor) FindRevocations(ctx context.Context, outbox *outgoingindex.Outbox, hashes []RevokedHash) (revoked []RevokedHash, _ error) {
-	// A record follows a claim, so it is never in the first block.
-	const firstSequence = 1
 	records := make([]payment.Refusal, len(hashes))
-	subjects := make([]payment.Subject, len(hashes))
 	for index, hash := range hashes {
 		records[index] = DeriveRevocationID(hash).NewRefusal()
-		subjects[index] = records[index].Subject
 	}
-	matches, err := readDetached(ctx, m, func() (matches []outgoingindex.Match, err error) {
-		m.timeRead(func() { matches, err = outbox.Find(subjects, firstSequence) })
-		return matches, err
-	})
+	matches, err := m.findDigests(ctx, outbox, records)
 	for index, match := range matches {
-		if slices.ContainsFunc(match.Refusals, func(found outgoingindex.RecordedRefusal) bool { return found.Digest == records[index].Digest }) {
+		if hasDigest(match, records[index]) {
 			revoked = append(revoked, hashes[index])
 		}
 	}

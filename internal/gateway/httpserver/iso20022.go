@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -117,6 +118,7 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	if err := submitted.parseRows(s.Currency, false); err != nil {
 		return nil, err
 	}
+	x.attempt.MessageIDs = mapMessageIDs(submitted.ids, statuses)
 	outcomes, err := s.executeBatch(ctx, x, submitted, releaseDecodedBytes)
 	for index := range outcomes {
 		statuses[index].outcome = iso20022.NewOutcome(&outcomes[index])
@@ -124,7 +126,17 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	if err != nil {
 		return nil, err
 	}
+	recordRepeatedOrigins(ctx, x, statuses, outcomes)
 	return statuses, s.recordMessageConflicts(ctx, x, statuses, outcomes)
+}
+
+// mapMessageIDs returns dispatch.Attempt.MessageIDs. Of the transactions with one ID, the first executes.
+func mapMessageIDs(paymentIDs []string, statuses []transactionStatus) map[string]string {
+	messageIDs := make(map[string]string, len(statuses))
+	for index, paymentID := range slices.Backward(paymentIDs) {
+		messageIDs[paymentID] = statuses[index].reported.Original.MessageID
+	}
+	return messageIDs
 }
 
 // checkSavedIDs applies the checks that viewsync submit makes before it sends a file.

@@ -78,6 +78,21 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 	return status, err
 }
 
+// recordRepeatedOrigins lets a later pacs.028 name the message of each transaction that has repeated a saved payment.
+func recordRepeatedOrigins(ctx context.Context, x *exchange, statuses []transactionStatus, outcomes []api.Outcome) {
+	var subjects []payment.Subject
+	var messageIDs []string
+	for index := range outcomes {
+		if messageID := statuses[index].reported.Original.MessageID; outcomes[index].Repeated && messageID != "" {
+			subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: outcomes[index].ID})
+			messageIDs = append(messageIDs, messageID)
+		}
+	}
+	if x.route.Term != nil && len(subjects) > 0 {
+		x.route.Term.RecordRepeatedOrigins(ctx, subjects, messageIDs)
+	}
+}
+
 // recordMessageConflicts lets a later pacs.028 tell each transaction that has got duplicate_id from the payment that holds its ID or UETR.
 func (s *Server) recordMessageConflicts(ctx context.Context, x *exchange, statuses []transactionStatus, outcomes []api.Outcome) error {
 	var conflicts []dispatch.MessageConflict
@@ -168,7 +183,7 @@ func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request
 }
 
 // reportEntry gives status the outcome in entry, which is that of holder, if request is about that payment: everything that it states
-// is true of the payment, and its message is not known to have had another transaction with the stated identifiers.
+// is true of the payment, and its message is known neither to have had another transaction with the stated identifiers nor to have lacked this one.
 func (s *Server) reportEntry(ctx context.Context, term *dispatch.Term, request *iso20022.StatusRequest, entry *query.Entry, holder dispatch.Holder, status *transactionStatus) error {
 	saved, err := s.describeEntry(entry)
 	if err != nil {
@@ -182,6 +197,10 @@ func (s *Server) reportEntry(ctx context.Context, term *dispatch.Term, request *
 	// A position identifies the payment whatever its message.
 	if request.HasMessageID() && request.Selector.Sequence == 0 {
 		hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, listStatedSubjects(&request.Selector, saved), holder)
+		// A UETR identifies the payment too, and an origin record is only in the outbox of its sender.
+		if !hasConflict && err == nil && (request.Selector.UETR == "" || request.NamesReturn()) && !holder.IsInherited {
+			hasConflict, err = term.HasOtherOrigin(ctx, dispatch.Origin{MessageID: request.MessageID, Record: holder.Record})
+		}
 		if hasConflict || err != nil {
 			status.outcome.Uncertainty = iso20022.NewMismatch("OrgnlMsgId")
 			return err
