@@ -16,7 +16,11 @@ Every other action is charged first as before, and cannot reach that reserve. Fo
 
 **Cost.** `BenchmarkCostPerWeight` has the load `unauthorized rotation`, which takes 8.3 to 9.3 times as long as transfers of equal weight.
 
-**What remains.** The holder of a leaked key is the member for every limit of the [client port](../../docs/internals/client.md#replica-limits), and can hold all of its connections.
-With `client.key` it can also close or fill the session that carries the rotation. The manual's remedy for those is a suspension by the other voters.
+**Connections.** A leaked gateway key could also hold all of the member's connections to a replica. Each key now has a reserve of two, for which a connection of the other key is closed
+(`TestLeakedGatewayKeyLeavesAConnectionToTheClientKey`).
+
+**What remains.** The other limits of the [client port](../../docs/internals/client.md#replica-limits), such as the waiting queries, are still shared by a member's keys, so a flood under a leaked gateway key can delay the command.
+And no replica can tell the two holders of a leaked `client.key` apart, so that one can take the command's connections and sessions (`TestLeakedClientKeyLeavesAConnectionToItsOwner` is expected to fail).
+A fix is left to try if only one key has leaked: budgets for each key, and a command that falls back to the other key. The manual's remedy is a suspension by the other voters.
 
 **Tests.** Those of `internal/core/governance/rotationbudget_test.go`, which were expected to fail.

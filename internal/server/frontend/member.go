@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // Budgets of one member, over all its keys and connections.
@@ -28,6 +30,8 @@ const (
 	runningQueryLimit = 4
 	queryLimit        = 256
 	archiveQueryLimit = 32
+	// reservedKeyConnections of the member's connections are available to each of its keys.
+	reservedKeyConnections = 2
 )
 
 var errConnectionRefused = errors.New("the member is at its connection limit, or the key was retired during the handshake")
@@ -98,15 +102,38 @@ func (m *member) closeConnections(isSelected func(*connection) bool) {
 func (m *member) addConnection(c *connection, isKeyRetired func(*connection) bool, refusesOutdatedClients *atomic.Bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.connections) >= m.connectionLimit || isKeyRetired(c) {
+	if isKeyRetired(c) {
 		return errConnectionRefused
 	}
 	if c.outdated != nil && refusesOutdatedClients.Load() {
 		return c.outdated
 	}
+	if len(m.connections) >= m.connectionLimit && !m.evictForKey(c.key) {
+		return errConnectionRefused
+	}
 	m.connections[c] = struct{}{}
 	m.counters.Connections.Add(1)
 	return nil
+}
+
+// evictForKey closes a connection of another key if key has less than its reserve, and reports whether it has. The holder
+// of a leaked gateway key must not keep the client key from rotating it. The caller holds the mutex.
+func (m *member) evictForKey(key protocol.KeyID) bool {
+	var evicted *connection
+	keyConnectionCount := 0
+	for c := range m.connections {
+		if c.key == key {
+			keyConnectionCount++
+		} else {
+			evicted = c
+		}
+	}
+	if evicted == nil || keyConnectionCount >= min(reservedKeyConnections, m.connectionLimit/2) {
+		return false
+	}
+	delete(m.connections, evicted)
+	evicted.link.Abort()
+	return true
 }
 
 func (m *member) removeConnection(c *connection) {
