@@ -18,6 +18,10 @@ The ledger cannot check a link without holding every payment of the window. The 
 A mark from the first fact alone would make an unmarked return look verified, although the repeated one passes it. A complete fix is possible, with that index and a query for a former member's successor.
 It is also a new field of the API, and makes each stream that meets a return wait for an index that may be deferred or take hours, or else report that return as unchecked.
 A second review, on paper, tried the ledger again: a sum for each returned original would stop a repeat, but a faulty member could add an entry with every instruction, and a bound would refuse ordinary returns.
+A third review looked for a stream that withholds `original` from a false return. Every gateway must deliver the same events, so the verdict must be exact, and it depends on each return since the original.
+A gateway that has restored a checkpoint, or whose index a standby of v0.5.0 has continued, has none of those. It must then either stop the stream of real money until it has read up to a window of history, or present
+the return unchecked. A faulty member could cause that stop with one return. So a fix needs checkpoints that hold the returns, and thus a protocol version that refuses gateways of v0.5.0.
+
 Until then the payer adds up the returns of each of its payments, as the manual says.
 
 **Test.** An expected failure in `TestStreamOfThePayerMarksARepeatedReturn`.

@@ -15,6 +15,7 @@ The ledger decides this refusal from the ID alone, so a gateway that has searche
 | Drop the filter, and let the gateway search history | A gateway of v0.5.0 runs under version 6 and does not search, so it would fund twice |
 | A flag by which a gateway states that it has searched | Every gateway decodes every funding, and those of v0.5.0 take an unknown field for a malformed instruction. Their streams would omit a settled funding |
 
-The last option works in a protocol version that refuses gateways of v0.5.0.
+A gateway could instead state that in a refusal record before the funding, which gateways of v0.5.0 accept. That is left to try. The search itself is the obstacle: the ledger no longer knows the blocks
+of evicted transfers, so the new agent would read every block since the first funding, and answer 503 meanwhile. Today's refusal comes at once and pays nothing.
 
 **Test.** An expected failure in `TestNewFundingSettlesAfterManyEvictions`.
