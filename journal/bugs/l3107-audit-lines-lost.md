@@ -19,8 +19,11 @@ Checking the path is not enough. `gzip`, and `mv` to another volume, read the fi
 place. An independent test of the operator's tools found the same cause in L3742: after a restore of `data/` from a volume snapshot, the manual's `mv` replaced a complete file with the snapshot's shorter one.
 In both, one name stood for two contents.
 
-The current file is now `NUMBER-TIME.open.jsonl`, and is renamed to `NUMBER-TIME-SIZE.jsonl` when it ends, or at the next start. Whoever has copied a part deletes or replaces only the first name.
+The current file is now `NUMBER-TIME.open.jsonl`, and is renamed to `NUMBER-TIME.jsonl`, with the time of the rename, when it ends, or at the next start. Whoever has copied a part deletes or replaces only the first name.
 If that is deleted before the rename, the gateway still has the file open, and writes it back under the second. Both names end in `.jsonl`, so the commands of v0.5.0's manual keep working.
+
+**A mistake in that fix (L3745).** The finished name first had the file's size, which needs no clock. An independent test went back to v0.5.0, whose gateway did not match such names and numbered from 1 again.
+The manual's command then moved its current file, and 124 of 300 payments had no line. Finished names now have the form of v0.5.0 (`TestV050ContinuesTheNumbersOfFinishedFiles`).
 
 The cost is that a continuous backup which never deletes holds each file under two names, and a search of it finds lines twice. The first fix had rejected the rename for that reason, and inferred a copy from the
 file's access time instead. That failed under `noatime`, after a second reader and across a restart, and is deleted.

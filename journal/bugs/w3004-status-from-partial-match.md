@@ -76,10 +76,11 @@ The **origin record** is a refusal record in the request that signs the transact
 A pacs.028 without a UETR gets `PDNG` with `mismatch` if the payment has such records and none is of the named message. A resend of the same transaction under a new `MsgId` adds a record, up to 16.
 That waits for at most a second, since a known outcome needs no quorum. If it fails, requests that name the new message get `PDNG` until the next resend.
 
-**Cost.** One more instruction of 41 bytes, and one more record in the outbox, for each transaction that the ISO 20022 endpoint executes. JSON payments and files cost nothing. A repeat takes two more reads of the outbox.
+**Cost.** One more instruction of 41 bytes, and one more record in the outbox, for each transaction that the ISO 20022 endpoint executes. Four replicas with their gateways took 2.5 to 2.8 s of CPU time for 50 messages of 1,000 transactions before, and 3.0 to 3.6 s after
+(three alternating runs each, on a busy machine). JSON payments and files cost nothing. A repeat takes two more reads of the outbox.
 A pacs.028 that states a wrong `OrgnlMsgId` no longer gets a final status. The tests' own requests named `M` for a message `m`, and were corrected.
 
-Tests: `internal/gateway/message_origin_test.go`, whose first was expected to fail.
+Tests: `internal/gateway/message_origin_test.go`, whose first was expected to fail. On real processes, a standby of v0.5.0 took over and paid beside such records, and an upgraded one then used them.
 
 **No fix exists** for a payment that came as JSON, from `submit` or through a gateway of v0.5.0, because no upgraded gateway ever saw a `MsgId` for it. A request that names the file's own message and one that names an
 unseen message then differ only in a value that nothing stores, and the first must get the outcome. Expected failure: `TestStatusRequestTellsAnUnseenMessageFromAPaymentWithoutAMessage`.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -177,15 +178,39 @@ func TestFileOfARestoredSnapshotReplacesNoMovedFile(t *testing.T) {
 	require.Equal(t, strings.Count(listTokenNames(t, targetDirectory), "after"), 1)
 }
 
-func TestOnlyTheNewestFileOfV050IsRenamed(t *testing.T) {
+func listFileNames(t *testing.T, directory string) (names []string) {
+	files, err := listFiles(directory)
+	require.NoError(t, err)
+	for _, file := range files {
+		names = append(names, file.Name())
+	}
+	return names
+}
+
+func TestOnlyTheNewestFileOfV050IsRenamedOnce(t *testing.T) {
 	directory := t.TempDir()
-	for _, name := range []string{"0000000001-20270101T000000Z.jsonl", "0000000002-20270101T000000Z.jsonl"} {
+	oldNames := []string{"0000000001-20200101T000000Z.jsonl", "0000000002-20200101T000000Z.jsonl"}
+	for _, name := range oldNames {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("{}\n"), 0o600))
 	}
 	restartAfterKill(t, directory)
-	files, err := listFiles(directory)
-	require.NoError(t, err)
-	require.Equal(t, files[0].Name()+" "+files[1].Name(), "0000000001-20270101T000000Z.jsonl 0000000002-20270101T000000Z-3.jsonl")
+	names := listFileNames(t, directory)
+	require.Equal(t, names[0], oldNames[0])
+	require.Equal(t, names[1] > oldNames[1] && strings.HasPrefix(names[1], "0000000002-"), true)
+
+	finishedName := "0000000003-21000101T000000Z.jsonl"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, finishedName), []byte("{}\n"), 0o600))
+	restartAfterKill(t, directory)
+	require.DeepEqual(t, listFileNames(t, directory), append(names, finishedName))
+}
+
+// After the way back to v0.5.0, its current file must still be the last by name.
+func TestV050ContinuesTheNumbersOfFinishedFiles(t *testing.T) {
+	log := newTestLog(t, t.TempDir(), 0)
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{Action: ActionClaim}))
+	log.maintainFiles(t.Context(), true)
+	releasedPattern := regexp.MustCompile(`^(\d{10})-\d{8}T\d{6}Z\.jsonl$`)
+	require.Equal(t, releasedPattern.MatchString(listFileNames(t, log.config.Directory)[0]), true)
 }
 
 func TestTruncationByAnotherProgramIsReported(t *testing.T) {

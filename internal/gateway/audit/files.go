@@ -19,30 +19,44 @@ const (
 	fileMode      = 0o640
 )
 
-// openSuffix follows the stem of a file that may still grow.
-const openSuffix = ".open"
+const (
+	// openSuffix precedes the extension of a file that may still grow.
+	openSuffix     = ".open"
+	nameTimeLayout = "20060102T150405Z"
+)
 
-// namePattern matches a file of the log, and captures its stem, its number and its suffix. The number orders the files whatever the clock
-// does. The time keeps a gateway that has lost its disk from reusing the name of a file that has been copied elsewhere. The suffix is
-// openSuffix, the size of a finished file, or empty in a file of v0.5.0.
-var namePattern = regexp.MustCompile(`^((\d{10})-\d{8}T\d{6}Z)(\.open|-\d+|)\.jsonl$`)
+// namePattern matches a file of the log, and captures its number, its time and any openSuffix. The number orders the files whatever
+// the clock does. The time keeps a gateway that has lost its disk from reusing the name of a file that has been copied elsewhere.
+// A gateway of v0.5.0 continues the numbers of the names without openSuffix.
+var namePattern = regexp.MustCompile(`^(\d{10})-(\d{8}T\d{6}Z)(\.open)?\.jsonl$`)
 
 // fileName is a name that matches namePattern.
 type fileName struct {
-	stem, suffix string
-	number       uint64
+	number uint64
+	time   time.Time
+	isOpen bool
 }
 
 func parseFileName(path string) fileName {
 	match := namePattern.FindStringSubmatch(filepath.Base(path))
-	number, _ := strconv.ParseUint(match[2], 10, 64) // It has ten digits.
-	return fileName{stem: match[1], suffix: match[3], number: number}
+	number, _ := strconv.ParseUint(match[1], 10, 64)    // It has ten digits.
+	nameTime, _ := time.Parse(nameTimeLayout, match[2]) // An invalid time precedes every write.
+	return fileName{number: number, time: nameTime, isOpen: match[3] != ""}
 }
 
-// getFinishedPath returns the name of the file at path once it has ended with size bytes. No other content ever has that name,
-// so a program that has copied a part of the file can neither delete nor overwrite the whole. See journal/bugs/l3107-audit-lines-lost.md.
-func getFinishedPath(path string, size int64) string {
-	return filepath.Join(filepath.Dir(path), fmt.Sprintf("%s-%d.jsonl", parseFileName(path).stem, size))
+func (n fileName) String() string {
+	suffix := ""
+	if n.isOpen {
+		suffix = openSuffix
+	}
+	return fmt.Sprintf("%010d-%s%s.jsonl", n.number, n.time.UTC().Format(nameTimeLayout), suffix)
+}
+
+// getFinishedPath returns the name of the file at path once it has ended at endTime, which it rounds up. No other content ever has that
+// name, so a program that has copied a part of the file can neither delete nor overwrite the whole. See journal/bugs/l3107-audit-lines-lost.md.
+func getFinishedPath(path string, endTime time.Time) string {
+	finished := fileName{number: parseFileName(path).number, time: endTime.Add(time.Second)}
+	return filepath.Join(filepath.Dir(path), finished.String())
 }
 
 // listFiles returns the files of the log in directory, the oldest first.
@@ -75,7 +89,7 @@ func createFile(directory string, lastNumber uint64, isSynchronous bool) (*logFi
 	if isSynchronous {
 		flags |= os.O_SYNC
 	}
-	name := fmt.Sprintf("%010d-%s%s.jsonl", lastNumber+1, time.Now().UTC().Format("20060102T150405Z"), openSuffix)
+	name := fileName{number: lastNumber + 1, time: time.Now(), isOpen: true}.String()
 	file, err := os.OpenFile(filepath.Join(directory, name), flags, fileMode)
 	if err != nil {
 		return nil, err

@@ -53,10 +53,8 @@ func (l *Log) repairEarlierFiles(ctx context.Context) (failure error) {
 	for index, file := range files {
 		path := filepath.Join(l.config.Directory, file.Name())
 		err := repairLastLine(path)
-		// The newest file of v0.5.0 may be a part of one that has been moved under the same name.
-		suffix := parseFileName(path).suffix
-		if err == nil && (suffix == openSuffix || suffix == "" && index == len(files)-1) {
-			err = finishEarlierFile(path)
+		if err == nil {
+			err = finishEarlierFile(path, index == len(files)-1)
 		}
 		// The operator may move finished files, or make them immutable.
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {

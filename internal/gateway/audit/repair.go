@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"mirova.example/viewsync/internal/support/durablefile"
 )
@@ -25,7 +26,7 @@ func (f *logFile) finish() (err error) {
 	}
 	named, err := os.Stat(f.Name())
 	if err == nil && os.SameFile(opened, named) {
-		err = os.Rename(f.Name(), getFinishedPath(f.Name(), opened.Size()))
+		err = os.Rename(f.Name(), getFinishedPath(f.Name(), time.Now()))
 	}
 	// restoreIfDeleted handles a missing file, and the operator may have made the directory append-only.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
@@ -48,7 +49,7 @@ func (f *logFile) restoreIfDeleted() error {
 	}
 	err = os.MkdirAll(filepath.Dir(f.Name()), directoryMode)
 	if err == nil {
-		err = durablefile.Replace(getFinishedPath(f.Name(), f.size), fileMode, func(restored io.Writer) error {
+		err = durablefile.Replace(getFinishedPath(f.Name(), time.Now()), fileMode, func(restored io.Writer) error {
 			_, err := io.Copy(restored, io.NewSectionReader(f, 0, f.size))
 			return err
 		})
@@ -59,16 +60,19 @@ func (f *logFile) restoreIfDeleted() error {
 	return nil
 }
 
-// finishEarlierFile gives the file at path, whose process has ended, its finished name.
-func finishEarlierFile(path string) error {
+// finishEarlierFile gives the file at path, whose process has ended, a finished name unless it has one. v0.5.0 names a file
+// by its start, and its newest one may be a part of a file that has been moved under the same name.
+func finishEarlierFile(path string, isNewest bool) error {
+	name := parseFileName(path)
 	info, err := os.Stat(path)
-	if err == nil {
-		err = durablefile.Sync(path)
+	if err != nil || !name.isOpen && (!isNewest || info.ModTime().Before(name.time)) {
+		return err
 	}
-	if err == nil {
-		err = os.Rename(path, getFinishedPath(path, info.Size()))
+	if err := durablefile.Sync(path); err != nil {
+		return err
 	}
-	if err != nil {
+	// The file may be a snapshot of one that its process has finished in this same second.
+	if err := os.Rename(path, getFinishedPath(path, time.Now().Add(time.Second))); err != nil {
 		return err
 	}
 	return durablefile.Sync(filepath.Dir(path))
