@@ -130,6 +130,25 @@ func TestNextKeysThatOverwriteThePreparedOnesCountAsCopied(t *testing.T) {
 	requireFailure(t, "prepared in another directory", "keys", "rotate", "--dir", secondSite)
 }
 
+// H3747
+func TestRotationSucceedsBesideNextKeysThatAreRetired(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	participant, _, _ := c.admitParticipants()
+	for _, firstSite := range []string{c.getPath(3), participant.path} {
+		secondSite := t.TempDir()
+		requireSuccess(t, "keys", "rotate", "--prepare", "--dir", firstSite)
+		copySelectedFiles(t, firstSite, secondSite, config.IsNextKeyFileName)
+		for range 2 {
+			requireSuccess(t, "keys", "rotate", "--dir", firstSite)
+		}
+		copySelectedFiles(t, firstSite, secondSite, func(string) bool { return true })
+		requireSuccess(t, "keys", "rotate", "--dir", secondSite)
+		kept, err := filepath.Glob(filepath.Join(secondSite, "*.key.retired-*"))
+		require.NoError(t, err)
+		require.Equal(t, len(kept), 3)
+	}
+}
+
 // copySelectedFiles keeps the inode of a file that exists in destination, as cp does.
 func copySelectedFiles(t *testing.T, source, destination string, isSelected func(name string) bool) {
 	entries, err := os.ReadDir(source)

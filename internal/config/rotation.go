@@ -168,6 +168,22 @@ func (d *Directory) RemoveNextKeys() error {
 	return durablefile.Sync(d.Path)
 }
 
+// RenameRetiredNextKeys gives each next key for which isRetired is true a name that no rotation reads. It deletes none, since
+// a gateway key may be the only one that opens some envelopes.
+func (d *Directory) RenameRetiredNextKeys(isRetired func(publicKey Hex32) bool) error {
+	for _, name := range keyFileNames {
+		key, _ := d.ReadOptionalKey(name + NextKeySuffix) // InstallKeys reports a file that cannot be read.
+		if key == nil || !isRetired(GetPublicKey(key)) {
+			continue
+		}
+		path := filepath.Join(d.Path, name)
+		if err := os.Rename(path+NextKeySuffix, fmt.Sprintf("%s.retired-%.16s", path, GetPublicKey(key))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // InstallKeys moves each next key that is a key of current over the one that it has replaced, and returns
 // their number.
 func (d *Directory) InstallKeys(current Member) (installedCount int, _ error) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"mirova.example/viewsync/internal/config"
@@ -34,6 +35,28 @@ func lockKeys(path string) (io.Closer, error) {
 	return lock, nil
 }
 
+// isRetiredKey reports whether publicKey has been a key of the member, and no longer is. It can then never come into force again.
+func (m *Member) isRetiredKey(publicKey config.Hex32) bool {
+	var listed []signing.PublicKey
+	if m.directory.IsParticipant() {
+		for _, generation := range m.ownEntry.Generations {
+			listed = append(listed, generation.ListKeys()...)
+		}
+	} else {
+		epochs := m.GetEpochs()
+		for _, id := range epochs.Latest().ListMemberKeys(m.GetID()) {
+			listed = append(listed, epochs.Latest().ClientKeys[id].PublicKey)
+		}
+		for epoch := range epochs.Latest().Epoch + 1 {
+			if members := epochs.GetCommittee(epoch).Members; int(m.GetID()) < len(members) {
+				listed = append(listed, members[m.GetID()].ReplicaKey)
+			}
+		}
+	}
+	current := m.getOwnKeys().ListKeys()
+	return slices.Contains(listed, signing.PublicKey(publicKey)) && !slices.Contains(current[:], publicKey)
+}
+
 // PrepareKeys writes the key files that the next RotateKeys puts in force.
 func (m *Member) PrepareKeys(ctx context.Context) error {
 	lock, err := lockKeys(m.directory.Path)
@@ -41,6 +64,9 @@ func (m *Member) PrepareKeys(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	if err := m.directory.RenameRetiredNextKeys(m.isRetiredKey); err != nil {
+		return err
+	}
 	if _, err := m.installKeys(ctx); err != nil {
 		return err
 	}
@@ -74,6 +100,9 @@ func (m *Member) RotateKeys(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	if err := m.directory.RenameRetiredNextKeys(m.isRetiredKey); err != nil {
+		return err
+	}
 	origin, err := m.findNextKeyOrigin()
 	if err != nil {
 		return err
