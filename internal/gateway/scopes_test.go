@@ -30,6 +30,7 @@ func listScopedCalls(scope string, position api.Position, closedDate payment.Dat
 		{"POST /v1/payment-batches", "/v1/payment-batches", api.Batch{Payments: []api.Payment{newPayment("own", "2")}}, "pay"},
 		{"POST /v1/iso20022", api.ISO20022Path, formatTransferMessage(formatTransaction("iso", "")), "pay"},
 		{"POST /v1/iso20022", api.ISO20022Path, formatStatusRequest("<OrgnlTxId>own</OrgnlTxId>"), readScopes},
+		{"POST /v1/iso20022", api.ISO20022Path + "?conflicts=true", []api.MessageConflict{{MessageID: "refused", ID: "own"}}, "pay"},
 		{"POST /v1/payment-stream", "/v1/payment-stream", newPayment("own", "2"), "pay"},
 		{"POST /v1/liquidity", "/v1/liquidity", api.Payment{Purpose: "funding", ID: "funding-" + scope, Creditor: getAccountID(0), Amount: "1"}, "liquidity"},
 		{"POST /v1/payments/{id}/cancellation", "/v1/payments/unsent/cancellation", newPayment("unsent", "1"), "pay"},

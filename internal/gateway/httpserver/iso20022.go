@@ -63,6 +63,13 @@ func newMessageError(cause error) error {
 }
 
 func (s *Server) exchangeISO20022(ctx context.Context, x *exchange) error {
+	hasConflicts, err := parseBoolean(x.request.URL.Query(), api.ConflictsParameter)
+	if err != nil {
+		return err
+	}
+	if hasConflicts {
+		return s.submitMessageConflicts(ctx, x)
+	}
 	scope, executeMessage := access.ScopePay, s.executePaymentMessages
 	kind := iso20022.FindMessageKind(x.body)
 	switch kind {
@@ -127,7 +134,8 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 		return nil, err
 	}
 	recordRepeatedOrigins(ctx, x, statuses, outcomes)
-	return statuses, s.recordMessageConflicts(ctx, x, statuses, outcomes)
+	conflicts := paymentfile.ListMessageConflicts(outcomes, func(index int) *paymentfile.Payment { return &statuses[index].reported })
+	return statuses, s.recordMessageConflicts(ctx, x, conflicts)
 }
 
 // mapMessageIDs returns dispatch.Attempt.MessageIDs. Of the transactions with one ID, the first executes.

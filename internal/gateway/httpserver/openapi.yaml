@@ -104,12 +104,33 @@ paths:
           in: query
           description: Cuts off remittance text above 140 characters, and omits the structured parts that the payee cannot get. Both are otherwise refused.
           schema: {type: boolean, default: false}
+        - name: conflicts
+          in: query
+          description: |
+            The body is JSON, and names transactions of messages that got duplicate_id when they were sent as JSON, as
+            `viewsync submit` sends them. A pacs.028 about such a message then does not get the outcome of the other payment.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content:
           application/xml:
             schema: {type: string}
+          application/json:
+            schema:
+              type: array
+              maxItems: 1000
+              items:
+                description: It has exactly one of id and uetr.
+                type: object
+                additionalProperties: false
+                required: [message_id]
+                properties:
+                  message_id: {type: string}
+                  id: {type: string}
+                  uetr: {type: string}
       responses:
+        "204":
+          description: The conflicts are recorded.
         "200":
           description: A pacs.002.001.10 with one TxInfAndSts for each transaction, in the same order.
           headers:

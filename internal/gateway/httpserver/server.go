@@ -217,7 +217,7 @@ func (s *Server) listRoutes() []route {
 		{pattern: "POST /v1/payment-batches", scope: access.ScopePay, serveAtPayer: s.submitBatch, parameters: fence, isBatch: true},
 		{
 			pattern: "POST " + api.ISO20022Path, scope: access.ScopePay, alternativeScope: access.ScopeReadOwn, serveAtPayer: s.exchangeISO20022, isBatch: true,
-			parameters: []string{fenceParameter, api.InstantTimeoutParameter, api.IgnoredElementsParameter, api.ShortenReferencesParameter},
+			parameters: []string{fenceParameter, api.InstantTimeoutParameter, api.IgnoredElementsParameter, api.ShortenReferencesParameter, api.ConflictsParameter},
 		},
 		{pattern: "POST " + api.PaymentStreamPath, scope: access.ScopePay, serve: s.servePaymentStream, parameters: []string{api.OrderParameter}},
 		{pattern: "POST /v1/payments/{id}/cancellation", scope: access.ScopePay, alternativeScope: access.ScopeLiquidity, serveAtPayer: s.cancelPayment},

@@ -3,8 +3,6 @@ package httpserver
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -91,44 +89,6 @@ func recordRepeatedOrigins(ctx context.Context, x *exchange, statuses []transact
 	if x.route.Term != nil && len(subjects) > 0 {
 		x.route.Term.RecordRepeatedOrigins(ctx, subjects, messageIDs)
 	}
-}
-
-// recordMessageConflicts lets a later pacs.028 tell each transaction that has got duplicate_id from the payment that holds its ID or UETR.
-func (s *Server) recordMessageConflicts(ctx context.Context, x *exchange, statuses []transactionStatus, outcomes []api.Outcome) error {
-	var conflicts []dispatch.MessageConflict
-	for index := range outcomes {
-		if outcomes[index].Reason == payment.ReasonDuplicateID.String() && statuses[index].reported.Original.MessageID != "" {
-			conflicts = append(conflicts, statuses[index].listConflicts(outcomes[index].ID)...)
-		}
-	}
-	if len(conflicts) == 0 {
-		return nil
-	}
-	// A message that also has the holder itself keeps that one's outcome.
-	hasHolder := map[dispatch.MessageConflict]bool{}
-	for index := range outcomes {
-		if outcomes[index].Position != nil {
-			for _, conflict := range statuses[index].listConflicts(outcomes[index].ID) {
-				hasHolder[conflict] = true
-			}
-		}
-	}
-	conflicts = slices.DeleteFunc(conflicts, func(conflict dispatch.MessageConflict) bool { return hasHolder[conflict] })
-	term, err := s.waitForTerm(ctx, x)
-	if err == nil {
-		err = term.RecordMessageConflicts(ctx, conflicts)
-	}
-	return dispatch.MarkUnknown(err)
-}
-
-// listConflicts returns a conflict for paymentID, which is the ID of the transaction, and one for its UETR if it has one.
-func (t *transactionStatus) listConflicts(paymentID string) []dispatch.MessageConflict {
-	messageID := t.reported.Original.MessageID
-	conflicts := []dispatch.MessageConflict{{MessageID: messageID, Subject: payment.Subject{Kind: payment.SubjectPaymentID, Text: paymentID}}}
-	if uetr := strings.ToLower(t.reported.UETR); uetr != "" {
-		conflicts = append(conflicts, dispatch.MessageConflict{MessageID: messageID, Subject: payment.Subject{Kind: payment.SubjectUETR, Text: uetr}})
-	}
-	return conflicts
 }
 
 // listStatedSubjects returns the unique identifiers by which stated names saved.

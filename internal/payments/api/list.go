@@ -23,6 +23,14 @@ func (l *AccountList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return decodeList(decoder, (*[]string)(l), MaxBatchAccounts)
 }
 
+// MessageConflictList is decoded up to one element beyond MaxMessageConflicts.
+type MessageConflictList []MessageConflict
+
+// UnmarshalJSONFrom keeps a small body from allocating a large list.
+func (l *MessageConflictList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	return decodeList(decoder, (*[]MessageConflict)(l), MaxMessageConflicts)
+}
+
 // decodeList appends the elements of an array to list, and skips the rest once that has more than maxCount.
 func decodeList[Element any](decoder *jsontext.Decoder, list *[]Element, maxCount int) error {
 	token, err := decoder.ReadToken()

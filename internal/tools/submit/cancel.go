@@ -30,6 +30,9 @@ func (f *File) Cancel(ctx context.Context, gateway *api.Client, epochs *protocol
 	return f.readGroups(func(rows []paymentfile.Payment) error {
 		rows = slices.DeleteFunc(rows, func(row paymentfile.Payment) bool { return !isSelected(row.ID) })
 		outcomes, err := s.cancelRows(ctx, rows)
+		if err == nil {
+			err = s.recordConflicts(ctx, rows, outcomes)
+		}
 		if err != nil {
 			return describeMissingOutcomes(rows, err)
 		}

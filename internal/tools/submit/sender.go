@@ -15,7 +15,11 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-const maxConcurrentLookups = 32
+const (
+	maxConcurrentLookups = 32
+	// maxConflictsPerRequest keeps a body below the limit of any usual proxy.
+	maxConflictsPerRequest = 256
+)
 
 // isSent reports whether row is a part of the body of its batch. An exported row is looked up instead if it is a
 // return, funding or defunding, lacks its private details, or has an ID that a gateway refuses once the payment has expired.
@@ -144,7 +148,21 @@ func (s *sender) collectOutcomes(ctx context.Context, batch sentBatch) (sent []a
 		return nil, err
 	}
 	s.applyVersion2Repeats(ctx, outcomes, repeats)
-	return outcomes, nil
+	return outcomes, s.recordConflicts(ctx, batch.payments, outcomes)
+}
+
+// recordConflicts gives the gateway the MsgId of each of rows that has got duplicate_id, which their JSON lacks. It must precede
+// the report of outcomes.
+func (s *sender) recordConflicts(ctx context.Context, rows []paymentfile.Payment, outcomes []api.Outcome) error {
+	conflicts := paymentfile.ListMessageConflicts(outcomes, func(index int) *paymentfile.Payment { return &rows[index] })
+	for part := range slices.Chunk(conflicts, maxConflictsPerRequest) {
+		// A gateway of an earlier release keeps no such record.
+		err := s.sendRequest(ctx, api.NewConflictsRequest(part))
+		if err != nil && !api.HasCode(err, api.CodeInvalidRequest, api.CodeUnknownRoute) {
+			return err
+		}
+	}
+	return nil
 }
 
 // findPayment returns the payment with exactly paymentID, or nil.
