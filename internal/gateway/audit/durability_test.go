@@ -213,6 +213,16 @@ func TestV050ContinuesTheNumbersOfFinishedFiles(t *testing.T) {
 	require.Equal(t, releasedPattern.MatchString(listFileNames(t, log.config.Directory)[0]), true)
 }
 
+// L3748: v0.5.0 reuses the number of a file that a kill has left open.
+func TestTwoUnfinishedFilesWithOneNumberKeepTheirLines(t *testing.T) {
+	directory := t.TempDir()
+	for name, token := range map[string]string{"0000000001-20200101T000000Z.open.jsonl": "killed", "0000000001-20200101T000001Z.jsonl": "released"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), encodeEntries([]Entry{{TokenName: token, Action: ActionTransfer}}), 0o600))
+	}
+	restartAfterKill(t, directory)
+	require.Equal(t, listTokenNames(t, directory), "killed released")
+}
+
 func TestTruncationByAnotherProgramIsReported(t *testing.T) {
 	registry := health.NewRegistry(slog.New(slog.DiscardHandler))
 	log := NewLog(Config{Directory: t.TempDir()}, registry)

@@ -55,8 +55,14 @@ func (n fileName) String() string {
 // getFinishedPath returns the name of the file at path once it has ended at endTime, which it rounds up. No other content ever has that
 // name, so a program that has copied a part of the file can neither delete nor overwrite the whole. See journal/bugs/l3107-audit-lines-lost.md.
 func getFinishedPath(path string, endTime time.Time) string {
-	finished := fileName{number: parseFileName(path).number, time: endTime.Add(time.Second)}
-	return filepath.Join(filepath.Dir(path), finished.String())
+	// v0.5.0 reuses the number of an open file, so another file may have that number and time.
+	for finished := (fileName{number: parseFileName(path).number, time: endTime}); ; {
+		finished.time = finished.time.Add(time.Second)
+		finishedPath := filepath.Join(filepath.Dir(path), finished.String())
+		if _, err := os.Lstat(finishedPath); err != nil {
+			return finishedPath
+		}
+	}
 }
 
 // listFiles returns the files of the log in directory, the oldest first.
