@@ -105,15 +105,17 @@ func (e *Elector) checkLedgerRevocations(ctx context.Context, pollTime time.Time
 		if err != nil {
 			return // The next poll repeats it.
 		}
+		hashByID := map[payment.RevocationID]dispatch.RevokedHash{}
+		for _, hash := range splitHashes(check.validHashes) {
+			hashByID[dispatch.DeriveRevocationID(hash)] = hash
+		}
 		// No replica can compute the ID of a valid secret, so the word of one suffices.
-		var revoked []payment.RevocationID
 		for _, answer := range answers {
 			ids, _ := payment.DecodeRevocations(answer) // A replica of v0.5.0 holds none.
-			revoked = append(revoked, ids...)
-		}
-		for _, hash := range splitHashes(check.validHashes) {
-			if slices.Contains(revoked, dispatch.DeriveRevocationID(hash)) {
-				e.config.Revocations.Merge(hash[:])
+			for _, id := range ids {
+				if hash, isValid := hashByID[id]; isValid {
+					e.config.Revocations.Merge(hash[:])
+				}
 			}
 		}
 	}
@@ -131,6 +133,10 @@ func (e *Elector) WaitForRecentRevocations(ctx context.Context) error {
 		hasPayer := route.Peer != nil || route.Term != nil && route.Term.GetReplyTime().After(minCheckTime)
 		if hasPayer || check != nil && check.time.After(minCheckTime) {
 			return e.WaitForRevocations(ctx)
+		}
+		// No replica responds to a retired key.
+		if err := e.checkKey(); err != nil {
+			return err
 		}
 		if wait.Sleep(ctx, dispatch.PendingPollInterval) != nil {
 			return errors.New("too few replicas have replied, so the gateway cannot ask the cluster for revoked tokens")
