@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,30 +115,6 @@ func TestPayerReleasesAnAbandonedReservationThatItsFeedHasOmitted(t *testing.T) 
 	f.payer.stop()
 	f.payee.stop()
 	require.WaitUntil(t, time.Minute, "the amount is released", func() bool { return standby.getPosition().ReservedCount == 0 })
-}
-
-func TestReturningPayeeReadsItsBacklogConcurrentlyAndOnce(t *testing.T) {
-	cluster := newScriptedCluster(t)
-	payee, payer := cluster.startManualPayee(), cluster.startPayer()
-	first := reservePayments(payer, payee, 1)[0].Sequence
-	for range 2 * query.ScanRangeBlocks {
-		payee.getPosition()
-	}
-	// The first block is held back until a much later one is read.
-	var hasReadLaterBlock atomic.Bool
-	cluster.checkBlockRead.Store(new(func(sequence protocol.Sequence) bool {
-		if sequence == first+query.ScanRangeBlocks {
-			hasReadLaterBlock.Store(true)
-		}
-		return sequence != first || hasReadLaterBlock.Load()
-	}))
-	other := startGateway(t, cluster.newGatewayDirectory(1, cluster.directories[2].Settings.Listen.Gateway))
-	reader, head, err := other.gateway.acceptance.OpenWaitingReader(t.Context())
-	require.NoError(t, err)
-	cluster.pruneHistory()
-	entries, next, err := reader.ReadEntries(t.Context(), 1, head)
-	require.NoError(t, err)
-	require.Equal(t, len(entries) == 1 && entries[0].Sequence == first && next == head+1, true)
 }
 
 func TestStreamCrossesALongGapOfTheFeed(t *testing.T) {

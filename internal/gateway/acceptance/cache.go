@@ -23,7 +23,7 @@ const (
 type reservationEntries struct {
 	// reserved holds the entries that have reserved a payment to the member and, unless the block is from the feed, from it.
 	reserved map[payment.Position]*query.Entry
-	// final holds the entries that have ended a reservation of which the member is the payee.
+	// final holds the entries that have ended a reservation of which the member is the payee. Those from the feed have no Instruction.
 	final map[payment.Position]*query.Entry
 }
 
@@ -102,57 +102,31 @@ func (c *reservationCache) addPage(blocks blockRange, entries []query.Entry, mem
 		return
 	}
 	added, size := copyReservationEntries(entries, member)
+	c.addEntries(blocks, added, size)
+}
+
+func (c *reservationCache) addEntries(blocks blockRange, added reservationEntries, size int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.replaceFullGeneration()
+	if c.current.reserved == nil || c.current.size+cacheRangeOverhead*len(c.current.ranges) >= cacheGenerationSize {
+		c.previous = c.current
+		c.current = cacheGeneration{reservationEntries: newReservationEntries()}
+	}
 	maps.Copy(c.current.reserved, added.reserved)
 	maps.Copy(c.current.final, added.final)
 	c.current.size += size
 	c.current.addRange(blocks)
 }
 
-// replaceFullGeneration needs the mutex.
-func (c *reservationCache) replaceFullGeneration() {
-	if c.current.reserved == nil || c.current.size+cacheRangeOverhead*len(c.current.ranges) >= cacheGenerationSize {
-		c.previous = c.current
-		c.current = cacheGeneration{reservationEntries: newReservationEntries()}
-	}
-}
-
-// incomingEnding is the entry of a decision without its instruction.
-type incomingEnding struct {
-	reservation payment.Position
-	payer       protocol.MemberID
-	decision    *query.Entry
-}
-
-// addFeedPage takes the member's incoming reservations and their endings in blocks, and retains reserved. An ending needs the
-// transfer of its reservation. If the cache lacks that, it leaves the last of blocks to history.
-func (c *reservationCache) addFeedPage(blocks blockRange, reserved []query.Entry, endings []incomingEnding) {
-	finals := make([]query.Entry, len(endings))
-	last := blocks.next - 1
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.replaceFullGeneration()
+// addFeedPage takes the member's incoming reservations and their endings in blocks.
+func (c *reservationCache) addFeedPage(blocks blockRange, reserved []query.Entry, final map[payment.Position]*query.Entry) {
+	added := reservationEntries{reserved: make(map[payment.Position]*query.Entry, len(reserved)), final: final}
+	size := cacheEntryOverhead * (len(reserved) + len(final))
 	for index := range reserved {
-		c.current.reserved[getPosition(&reserved[index])] = &reserved[index]
-		c.current.size += cacheEntryOverhead + len(reserved[index].Instruction)
+		added.reserved[getPosition(&reserved[index])] = &reserved[index]
+		size += len(reserved[index].Instruction)
 	}
-	for index, ending := range endings {
-		ended := cmp.Or(c.current.reserved[ending.reservation], c.previous.reserved[ending.reservation])
-		if ended == nil {
-			blocks.next = last
-			continue
-		}
-		finals[index] = cloneEntry(ending.decision)
-		finals[index].Member = ending.payer
-		finals[index].Instruction = ended.Instruction
-		c.current.final[ending.reservation] = &finals[index]
-		c.current.size += cacheEntryOverhead
-	}
-	if blocks.first < blocks.next {
-		c.current.addRange(blocks)
-	}
+	c.addEntries(blocks, added, size)
 }
 
 // skipBlocks is findMissingBlock for a caller that holds the mutex.

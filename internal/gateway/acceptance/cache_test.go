@@ -36,15 +36,14 @@ func TestCacheLacksExactlyTheBlocksThatWereNotAdded(t *testing.T) {
 	require.Equal(t, cache.previous.ranges != nil, true)
 }
 
-func TestFeedPageWithAnEndingOfAnUnknownTransferLeavesItsBlockToHistory(t *testing.T) {
+func TestFeedPageWithAnEndingOfAnUnknownTransferNeedsNoHistory(t *testing.T) {
 	var cache reservationCache
-	known, unknown := payment.Position{Sequence: 2}, payment.Position{Sequence: 1}
-	cache.addFeedPage(blockRange{2, 3}, []query.Entry{{Sequence: 2, Instruction: []byte("transfer")}}, nil)
-	decision := &query.Entry{Sequence: 4, Index: 7, Result: []byte("result")}
-	cache.addFeedPage(blockRange{3, 5}, []query.Entry{{Sequence: 4}}, []incomingEnding{{known, 3, decision}, {unknown, 3, decision}})
-	require.DeepEqual(t, cache.getFinal(known), &query.Entry{Sequence: 4, Index: 7, Member: 3, Instruction: []byte("transfer"), Result: []byte("result")})
-	final, missing := cache.searchFinal(unknown, 2)
-	require.Equal(t, final == nil && missing == 4, true)
-	_, isKnown := cache.getReserved(payment.Position{Sequence: 4})
-	require.Equal(t, isKnown, true)
+	unknown, decision := payment.Position{Sequence: 1}, &query.Entry{Sequence: 4, Index: 7, Result: []byte("result")}
+	cache.addFeedPage(blockRange{3, 5}, []query.Entry{{Sequence: 4}}, map[payment.Position]*query.Entry{unknown: decision})
+	final, missing := cache.searchFinal(unknown, 3)
+	require.Equal(t, final == decision && missing == 5, true)
+	entry, isKnown := cache.getReserved(payment.Position{Sequence: 4})
+	require.Equal(t, entry != nil && isKnown, true)
+	_, isKnown = cache.getReserved(unknown)
+	require.Equal(t, isKnown, false)
 }

@@ -48,6 +48,10 @@ func (s *Service) Decide(ctx context.Context, decisions []payment.Decision) ([]D
 		if err != nil {
 			return nil, err
 		}
+		if final != nil {
+			final = new(*final)
+			final.Instruction = decisions[index].Transfer
+		}
 		outcomes[index] = DecisionOutcome{Entry: final, IsRepeated: true}
 	}
 	return outcomes, nil

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -155,7 +156,7 @@ func (s *Service) followFeed(ctx context.Context) {
 // consumeFeedPage takes the entries that ledger.Ledger.SelectFeedMembers selects.
 func (s *Service) consumeFeedPage(page *query.FeedPage) {
 	outcomes := make([]feedOutcome, 0, len(page.Entries))
-	var endings []incomingEnding
+	final := map[payment.Position]*query.Entry{}
 	reservedCount := 0
 	for index := range page.Entries {
 		entry := &page.Entries[index]
@@ -169,7 +170,7 @@ func (s *Service) consumeFeedPage(page *query.FeedPage) {
 			outcomes = append(outcomes, newFeedOutcome(entry, &result))
 		}
 		if result.CreditorMember == int(s.config.Member) {
-			endings = append(endings, incomingEnding{reservation: result.Decided.Reservation, payer: payer, decision: entry})
+			final[result.Decided.Reservation] = &query.Entry{Sequence: entry.Sequence, Index: entry.Index, Time: entry.Time, Member: payer, Result: bytes.Clone(entry.Result)}
 		}
 	}
 	s.mutex.Lock()
@@ -184,7 +185,8 @@ func (s *Service) consumeFeedPage(page *query.FeedPage) {
 			reserved = append(reserved, cloneEntry(&page.Entries[index]))
 		}
 	}
-	s.cache.addFeedPage(blockRange{page.First, page.Last + 1}, reserved, endings)
+	s.cache.addFeedPage(blockRange{page.First, page.Last + 1}, reserved, final)
+	s.raiseHead(page.Last, page.Time.ToTime())
 	s.feed.addPage(&query.FeedPage{First: page.First, Last: page.Last, Entries: reserved})
 }
 

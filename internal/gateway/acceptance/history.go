@@ -32,7 +32,7 @@ func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decisio
 	var missing []*payment.Decision
 	for index := range decisions {
 		decision := &decisions[index]
-		if final := s.cache.getFinal(decision.Reservation); final != nil {
+		if final := s.cache.getFinal(decision.Reservation); final != nil && final.Instruction != nil {
 			decision.Transfer = final.Instruction
 		} else if entry, isKnown := s.cache.getReserved(decision.Reservation); isKnown {
 			s.setTransfer(decision, entry)
@@ -51,12 +51,17 @@ func (s *Service) FindTransfers(ctx context.Context, decisions []payment.Decisio
 		}
 	}
 	head := s.getHead()
+	// Further decisions usually follow on the next blocks. A sweep has all of its releases at once.
+	last := head
+	if latest := missing[len(missing)-1]; latest.Verdict == payment.VerdictRelease {
+		last = min(head, protocol.Sequence(latest.Reservation.Sequence))
+	}
 	reader := s.config.Statements.NewUnstoredPaymentReader()
 	for _, decision := range missing {
 		if decision.Reservation.Sequence > uint64(head) {
 			break
 		}
-		entry, err := s.findReserved(ctx, reader, decision.Reservation)
+		entry, err := s.findReserved(ctx, reader, decision.Reservation, last)
 		if err != nil {
 			return err
 		}
@@ -118,16 +123,17 @@ func (s *Service) setTransfer(decision *payment.Decision, entry *query.Entry) {
 
 // FindReserved returns the entry of a reservation whose Transfer FindTransfers has set. The caller must not modify it.
 func (s *Service) FindReserved(ctx context.Context, reservation payment.Position) (*query.Entry, error) {
-	return s.findReserved(ctx, s.config.Statements.NewUnstoredPaymentReader(), reservation)
+	return s.findReserved(ctx, s.config.Statements.NewUnstoredPaymentReader(), reservation, s.getHead())
 }
 
 // findReserved returns the entry that has reserved a payment of the member at position, whose block must exist, or nil.
-func (s *Service) findReserved(ctx context.Context, reader *statement.PaymentReader, position payment.Position) (*query.Entry, error) {
+// It reads ahead up to block last.
+func (s *Service) findReserved(ctx context.Context, reader *statement.PaymentReader, position payment.Position, last protocol.Sequence) (*query.Entry, error) {
 	for {
 		if entry, isKnown := s.cache.getReserved(position); isKnown {
 			return entry, nil
 		}
-		if err := s.loadPage(ctx, reader, protocol.Sequence(position.Sequence)); err != nil {
+		if err := s.loadPage(ctx, reader, protocol.Sequence(position.Sequence), last); err != nil {
 			return nil, err
 		}
 	}
@@ -140,16 +146,16 @@ func (s *Service) findFinal(ctx context.Context, reader *statement.PaymentReader
 		if final != nil || missing > last {
 			return final, nil
 		}
-		if err := s.loadPage(ctx, reader, missing); err != nil {
+		if err := s.loadPage(ctx, reader, missing, last); err != nil {
 			return nil, err
 		}
 		first = missing
 	}
 }
 
-// loadPage adds block first, which must exist, to the cache. It reads as far ahead as one page goes, so that the calls which
+// loadPage adds block first, which must exist, to the cache. It reads one page ahead, up to block last, so that the calls which
 // wait for a slot meanwhile usually need no read.
-func (s *Service) loadPage(ctx context.Context, reader *statement.PaymentReader, first protocol.Sequence) (err error) {
+func (s *Service) loadPage(ctx context.Context, reader *statement.PaymentReader, first, last protocol.Sequence) (err error) {
 	if s.historySlots.Acquire(ctx, 1) != nil {
 		return errHistoryBusy
 	}
@@ -160,7 +166,7 @@ func (s *Service) loadPage(ctx context.Context, reader *statement.PaymentReader,
 	}
 	// The reply to a decision can precede the feed's page of its block.
 	page := s.feed.raceHistory(ctx, first, isCached, func(ctx context.Context) {
-		_, _, err = s.readPage(ctx, reader, first, max(first, s.getHead()))
+		_, _, err = s.readPage(ctx, reader, first, max(first, last))
 	})
 	if page != nil {
 		return nil

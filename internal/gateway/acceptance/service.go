@@ -50,7 +50,7 @@ type Service struct {
 	mutex sync.Mutex
 	// collector belongs to the latest term that has needed one, or is nil.
 	collector *collector
-	// head is the highest block that has executed an instruction of the service, and headTime is its time.
+	// head is the highest block that has executed an instruction of the service or ended a page of the feed, and headTime is its time.
 	head     protocol.Sequence
 	headTime time.Time
 }
@@ -75,13 +75,17 @@ func (s *Service) getHeadTime() time.Time {
 // submitInstructions is client.Client.Submit, and raises head.
 func (s *Service) submitInstructions(ctx context.Context, instructions ...[]byte) (client.Result, error) {
 	reply, err := s.config.Client.Submit(ctx, instructions...)
+	s.raiseHead(protocol.Sequence(reply.Sequence), reply.Time)
+	return reply, err
+}
+
+func (s *Service) raiseHead(sequence protocol.Sequence, blockTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if sequence := protocol.Sequence(reply.Sequence); sequence > s.head {
+	if sequence > s.head {
 		s.head = sequence
-		s.headTime = reply.Time
+		s.headTime = blockTime
 	}
-	return reply, err
 }
 
 // queryPage returns the unverified page of one replica.

@@ -2,10 +2,8 @@ package acceptance
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"mirova.example/viewsync/internal/payments/statement"
@@ -22,22 +20,21 @@ const (
 	// A reader at the newest block waits for the feed alone for feedTimeout if that has had its previous page, and otherwise
 	// for historyInterval, since each page of history costs f+1 queries.
 	feedTimeout, historyInterval = 400 * time.Millisecond, 5 * time.Millisecond
-	// maxGapScanLength bounds the blocks of one scan of a gap in the feed.
-	maxGapScanLength = 256
+	// A gap in the feed of more than maxShortGapLength blocks is read as a backlog.
+	maxShortGapLength = 32
 
 	rejoinTimeout, rejoinPollInterval = 2 * time.Second, 20 * time.Millisecond
 )
 
 // WaitingReader reads the payments that waited for the member's decision when it was opened, and those that are reserved
-// for the member later. While it lags, it skips later ones that have ended. It is for one goroutine.
+// for the member later. It skips earlier ones that have ended or are overdue, and such later ones while it lags. It is for one goroutine.
 type WaitingReader struct {
 	service *Service
 	history *statement.PaymentReader
 	// No payment before block first can still be decided. The read at readTime has shown that.
 	first    protocol.Sequence
 	readTime time.Time
-	// backlog holds the unread reservations that waited after block openSequence, in order.
-	backlog      []query.Entry
+	// openSequence is the block of the ordered read that has opened the reader.
 	openSequence protocol.Sequence
 	// isFollowingFeed means that the previous page was from the feed.
 	isFollowingFeed bool
@@ -45,7 +42,7 @@ type WaitingReader struct {
 
 // OpenWaitingReader returns a reader, and a block that follows every payment that was saved before the call.
 func (s *Service) OpenWaitingReader(ctx context.Context) (_ *WaitingReader, head protocol.Sequence, err error) {
-	// The feed then has the blocks that are saved while the reader scans the earlier ones.
+	// The feed then has the blocks that are saved while the reader reads the earlier ones.
 	s.feed.markUsed()
 	r := &WaitingReader{service: s, history: s.config.Statements.NewUnstoredPaymentReader()}
 	r.openSequence, err = r.updateFirstBlock(ctx)
@@ -55,8 +52,7 @@ func (s *Service) OpenWaitingReader(ctx context.Context) (_ *WaitingReader, head
 	if r.openSequence-r.first >= laggingPageLength {
 		s.waitForOwnReplica(ctx)
 	}
-	r.backlog, _, err = r.scanWaiting(ctx, r.first, r.openSequence)
-	return r, r.openSequence, err
+	return r, r.openSequence, nil
 }
 
 // waitForOwnReplica leaves the link and the processors to a rejoin, for at most rejoinTimeout.
@@ -68,35 +64,6 @@ func (s *Service) waitForOwnReplica(ctx context.Context) {
 			return
 		}
 	}
-}
-
-// scanWaiting reads the blocks first through last concurrently, because one page at a time is no faster than a loaded
-// cluster. It returns the incoming reservations of those before next that have not ended there, also with an error.
-func (r *WaitingReader) scanWaiting(ctx context.Context, first, last protocol.Sequence) (waiting []query.Entry, next protocol.Sequence, err error) {
-	open := map[payment.Position]query.Entry{}
-	next = first
-	err = r.history.ScanPages(ctx, first, last, func(entries []query.Entry, following protocol.Sequence) {
-		r.service.cache.addPage(blockRange{next, following}, entries, r.service.config.Member)
-		next = following
-		for index := range entries {
-			if entry := &entries[index]; r.service.isIncomingReservation(entry) {
-				open[getPosition(entry)] = cloneEntry(entry)
-			} else {
-				result, _ := payment.DecodeResult(entry.Result) // The reader has selected the entry by its result.
-				delete(open, result.Decided.Reservation)
-			}
-		}
-	})
-	return slices.SortedFunc(maps.Values(open), func(a, b query.Entry) int { return getPosition(&a).Compare(getPosition(&b)) }), next, err
-}
-
-// takeBacklog removes the entries of backlog up to block last, and returns those from block first on.
-func (r *WaitingReader) takeBacklog(first, last protocol.Sequence) []query.Entry {
-	start := sort.Search(len(r.backlog), func(index int) bool { return r.backlog[index].Sequence >= first })
-	end := sort.Search(len(r.backlog), func(index int) bool { return r.backlog[index].Sequence > last })
-	taken := r.backlog[start:end:end]
-	r.backlog = slices.Clone(r.backlog[end:])
-	return taken
 }
 
 // updateFirstBlock orders a read of the oldest payment that waits, and returns the block of that read.
@@ -121,8 +88,7 @@ func (r *WaitingReader) ReadEntries(ctx context.Context, first, last protocol.Se
 	first = max(first, r.first)
 	switch {
 	case first <= r.openSequence:
-		next = min(last, r.openSequence) + 1
-		entries = r.takeBacklog(first, next-1)
+		entries, next, err = r.service.readBacklog(ctx, first, min(last, r.openSequence))
 	case last == math.MaxUint64:
 		entries, next, err = r.readNewPage(ctx, first)
 	default:
@@ -138,10 +104,18 @@ func (r *WaitingReader) ReadEntries(ctx context.Context, first, last protocol.Se
 		defer cancel()
 		_, _ = r.updateFirstBlock(readContext) // After a failure, the reader skips fewer payments.
 	}
+	headTime := r.service.getHeadTime()
+	var transfer payment.Instruction
 	return slices.DeleteFunc(entries, func(entry query.Entry) bool {
-		position := getPosition(&entry)
-		hasEnded := entry.Sequence < r.first || isLagging && r.service.cache.getFinal(position) != nil
-		return hasEnded || !r.service.isIncomingReservation(&entry)
+		if entry.Sequence < r.first || !r.service.isIncomingReservation(&entry) {
+			return true
+		}
+		if !isLagging && entry.Sequence > r.openSequence {
+			return false
+		}
+		// A decision on an overdue payment could only cost a search for its release.
+		_ = transfer.Decode(entry.Instruction) // The ledger has reserved it.
+		return transfer.ExpiresAt.HasPassed(headTime) || r.service.cache.getFinal(getPosition(&entry)) != nil
 	}), next, nil
 }
 
@@ -149,12 +123,8 @@ func (r *WaitingReader) ReadEntries(ctx context.Context, first, last protocol.Se
 func (r *WaitingReader) readNewPage(ctx context.Context, first protocol.Sequence) (entries []query.Entry, next protocol.Sequence, err error) {
 	feed, delay := r.service.feed, historyInterval
 	feed.markUsed()
-	if nearest, _ := feed.findPage(first); nearest != nil && nearest.First > first+query.ScanRangeBlocks {
-		entries, next, err = r.scanWaiting(ctx, first, min(nearest.First, first+maxGapScanLength)-1)
-		if next > first {
-			return entries, next, nil
-		}
-		return nil, 0, err
+	if nearest, _ := feed.findPage(first); nearest != nil && nearest.First > first+maxShortGapLength {
+		return r.service.readBacklog(ctx, first, nearest.First-1)
 	} else if nearest == nil && r.isFollowingFeed {
 		delay = feedTimeout
 	}

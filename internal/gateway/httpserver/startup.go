@@ -19,18 +19,23 @@ const (
 	startupPollInterval = 20 * time.Millisecond
 )
 
-// startupListener leaves a backlog of connections in the kernel while the process starts. After an outage the callers retry
+// startupListener leaves a backlog of connections waiting while the process starts. After an outage the callers retry
 // on thousands, whose goroutines would take the processors from the rejoin. See journal/gateway-priority.md.
 type startupListener struct {
 	net.Listener
 	hasStarted func() bool
-	limit      *rate.Limiter
+	// onBacklog is called once in each startupPollInterval in which connections wait for limit.
+	onBacklog func()
+	limit     *rate.Limiter
 	// Only the one caller of Accept uses these fields.
 	endTime, pollTime time.Time
 }
 
-func newStartupListener(inner net.Listener, hasStarted func() bool) *startupListener {
-	return &startupListener{Listener: inner, hasStarted: hasStarted, limit: rate.NewLimiter(startingAcceptRate, startupBurst), endTime: time.Now().Add(startupDuration)}
+func newStartupListener(inner net.Listener, hasStarted func() bool, onBacklog func()) *startupListener {
+	return &startupListener{
+		Listener: inner, hasStarted: hasStarted, onBacklog: onBacklog,
+		limit: rate.NewLimiter(startingAcceptRate, startupBurst), endTime: time.Now().Add(startupDuration),
+	}
 }
 
 func (l *startupListener) Accept() (net.Conn, error) {
@@ -42,13 +47,16 @@ func (l *startupListener) Accept() (net.Conn, error) {
 }
 
 func (l *startupListener) updateLimit(now time.Time) {
-	if l.limit.Limit() != startedAcceptRate && now.Sub(l.pollTime) >= startupPollInterval {
+	hasBacklog := l.limit.TokensAt(now) < startupBurst
+	if now.Sub(l.pollTime) >= startupPollInterval {
 		l.pollTime = now
-		if l.hasStarted() {
+		if l.limit.Limit() != startedAcceptRate && l.hasStarted() {
 			l.limit.SetLimit(startedAcceptRate)
 		}
+		if hasBacklog {
+			l.onBacklog()
+		}
 	}
-	hasBacklog := l.limit.TokensAt(now) < startupBurst
 	if l.limit.Limit() == startedAcceptRate && !hasBacklog {
 		l.endTime = now
 	}

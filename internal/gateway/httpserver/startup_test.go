@@ -26,7 +26,7 @@ func measureAccepts(t *testing.T, source net.Listener, count int) time.Duration 
 func TestBacklogOfConnectionsWaitsForTheStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hasStarted := false
-		startup := newStartupListener(backloggedListener{}, func() bool { return hasStarted })
+		startup := newStartupListener(backloggedListener{}, func() bool { return hasStarted }, func() {})
 		require.Equal(t, measureAccepts(t, startup, startupBurst), 0)
 		time.Sleep(time.Second)
 		require.Equal(t, measureAccepts(t, startup, startupBurst+2*startingAcceptRate), 2*time.Second)
@@ -39,7 +39,18 @@ func TestBacklogOfConnectionsWaitsForTheStart(t *testing.T) {
 
 func TestGatewayThatCannotStartAcceptsEveryConnectionAfterATimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		startup := newStartupListener(backloggedListener{}, func() bool { return false })
+		startup := newStartupListener(backloggedListener{}, func() bool { return false }, func() {})
 		require.Equal(t, measureAccepts(t, startup, 100_000), startupDuration)
+	})
+}
+
+func TestStartupReportsOnlyABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reportCount := 0
+		startup := newStartupListener(backloggedListener{}, func() bool { return false }, func() { reportCount++ })
+		measureAccepts(t, startup, startupBurst)
+		require.Equal(t, reportCount, 0)
+		measureAccepts(t, startup, startingAcceptRate+1)
+		require.Equal(t, reportCount, int(time.Second/startupPollInterval))
 	})
 }

@@ -242,14 +242,6 @@ func (r *PaymentReader) ScanEntries(ctx context.Context, first, last protocol.Se
 	return r.scanPages(ctx, first, last, func(selected page) error { return consume(selected.entries) })
 }
 
-// ScanPages is ScanEntries that also passes the block which follows each page.
-func (r *PaymentReader) ScanPages(ctx context.Context, first, last protocol.Sequence, consume func(entries []query.Entry, next protocol.Sequence)) error {
-	return r.scanPages(ctx, first, last, func(selected page) error {
-		consume(selected.entries, selected.next)
-		return nil
-	})
-}
-
 // scanBookings calls consume, in order, with the settled transfers of the blocks first through last that debit or credit
 // the member of s.Index. Each call has whole blocks, and next follows them.
 func (s *Source) scanBookings(ctx context.Context, first, last protocol.Sequence, consume func(entries []query.Entry, next protocol.Sequence) error) error {
