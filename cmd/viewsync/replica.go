@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/core/node"
 	"mirova.example/viewsync/internal/gateway"
+	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/payments/ledgerconfig"
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/query"
@@ -109,11 +111,19 @@ func runReplica(ctx context.Context, directory *config.Directory, options server
 	options.OnExecuted = indexer.AddBlock
 	go indexer.Run(ctx)
 	if !directory.Settings.Gateway.Disabled {
+		var running atomic.Pointer[gateway.Gateway]
+		options.CheckGatewayRecovery = func() error {
+			if current := running.Load(); current != nil {
+				return current.CheckRecovery()
+			}
+			return checkpoint.ErrRecoveryUnchecked
+		}
 		options.RunGateway = func(ctx context.Context, onOrdering func(query.Ordering), isCaughtUp func() bool) error {
 			bound, err := gateway.Listen(directory, gateway.Options{Logger: options.Logger, Health: options.Health, OnOrdering: onOrdering, IsReplicaCaughtUp: isCaughtUp})
 			if err != nil {
 				return err
 			}
+			running.Store(bound)
 			return bound.Run(ctx)
 		}
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"testing"
 
-	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -17,7 +16,7 @@ func TestOfflineHistoryOfAGatewayForbidsOnlyADiskReplacement(t *testing.T) {
 	report := statusReport{rows: []statusRow{{Status: status}}, observer: status}
 	require.NoError(t, report.checkDiskReplacement())
 
-	status.Problems = append(status.Problems, health.Problem{Name: checkpoint.ProblemHistoryOffline, Cause: "block 23 is offline"})
+	status.GatewayRecoveryRisk = "block 23 is offline"
 	require.ErrorContains(t, report.checkDiskReplacement(), "replica 0: block 23 is offline")
 	require.NoError(t, report.checkRemoval())
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/server/admin"
 	"mirova.example/viewsync/internal/tools/localcluster"
@@ -127,16 +126,11 @@ func (r *statusReport) checkDiskReplacement() error {
 	return cmp.Or(r.checkReplicaLoss(), r.checkOutboxRecovery())
 }
 
-// checkOutboxRecovery fails if the gateway in a replica could not rebuild its outbox.
+// checkOutboxRecovery fails if the gateway in a replica is not known to be able to rebuild its outbox.
 func (r *statusReport) checkOutboxRecovery() error {
 	for _, row := range r.rows {
-		if row.Status == nil {
-			continue
-		}
-		for _, problem := range row.Problems {
-			if problem.Name == checkpoint.ProblemHistoryOffline {
-				return fmt.Errorf("replica %d: %s", row.ID, problem.Cause)
-			}
+		if row.Status != nil && row.GatewayRecoveryRisk != "" {
+			return fmt.Errorf("replica %d: %s", row.ID, row.GatewayRecoveryRisk)
 		}
 	}
 	return nil

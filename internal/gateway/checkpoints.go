@@ -32,7 +32,9 @@ func (g *Gateway) newCheckpointMonitor(directory *config.Directory, identity out
 	settings, prefix := &directory.Settings, fmt.Sprintf("checkpoints-%x-%d", identity.Cluster[:8], identity.Member)
 	monitor := &checkpoint.Monitor{DescribeGateway: g.describeGateway, TakeIncomingSnapshot: g.takeIncomingSnapshot, FindOfflineBlock: g.findOfflineBlock, Health: g.health}
 	// createIndexes sets g.returns later.
-	monitor.FindOfflinePredecessorBlock = func(ctx context.Context) protocol.Sequence { return g.returns.Predecessors.FindOfflineBlock(ctx) }
+	monitor.FindOfflinePredecessorBlock = func(ctx context.Context) (protocol.Sequence, error) {
+		return g.returns.Predecessors.FindOfflineBlock(ctx)
+	}
 	var objects archive.MutableStore
 	if settings.History.S3 != nil && settings.Gateway.CheckpointDirectory == "" {
 		bucket := *settings.History.S3

@@ -33,3 +33,6 @@ func (g *Gateway) findOfflineBlock(ctx context.Context) protocol.Sequence {
 	}
 	return sequence
 }
+
+// CheckRecovery is checkpoint.Monitor.CheckRecovery.
+func (g *Gateway) CheckRecovery() error { return g.checkpoints.CheckRecovery() }

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,4 +75,51 @@ func TestStatusNamesAnOfflineBlockWithAnUndatedPaymentOfAPredecessor(t *testing.
 			return status.DiskLoss.OfflineSequence == expectedSequence && hasProblem == (expectedSequence != 0)
 		})
 	}
+}
+
+// requireRecoveryRisk calls restart, whose gateway must never vouch for its recovery before it names block sequence.
+func requireRecoveryRisk(t *testing.T, cluster *scriptedCluster, restart func() *caller, sequence protocol.Sequence) {
+	t.Helper()
+	cluster.missingSequence.Store(uint64(sequence))
+	restarted := restart()
+	require.WaitUntil(t, time.Minute, "the gateway names the block", func() bool {
+		err := restarted.gateway.CheckRecovery()
+		require.Equal(t, err != nil, true)
+		return strings.Contains(err.Error(), fmt.Sprint("block ", sequence, " "))
+	})
+	cluster.missingSequence.Store(0)
+	require.WaitUntil(t, time.Minute, "the gateway can recover", func() bool { return restarted.gateway.CheckRecovery() == nil })
+}
+
+func TestRestartedGatewayVouchesForItsRecoveryOnlyAfterAProbe(t *testing.T) {
+	cluster := newCheckpointCluster(t)
+	cluster.advanceDays(-2)
+	payer := cluster.startPayer()
+	sequence := payer.requireSettled(newPayment("p", "1")).Sequence
+	payer.requireSettled(newPayment("later", "1"))
+	payer.stop()
+	requireRecoveryRisk(t, cluster, func() *caller { return cluster.startGateway(0) }, sequence)
+}
+
+func TestRestartedSuccessorVouchesForItsRecoveryOnlyOnceItKnowsItsPredecessor(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.enableCheckpoints(2)
+	former, old := cluster.startPayer(), newPayment("old", "1")
+	sequence := former.requireSettled(old).Sequence
+	former.requireSettled(newPayment("later", "1"))
+	former.stop()
+	cluster.advanceDays(windowDays + 1)
+	cluster.reassignAccounts(protocol.MaxVersion)
+	lastSequence := cluster.chain.GetLastSequence()
+	successor := cluster.startSuccessor()
+	successor.requireOutcomes("repeated", old)
+	successor.stop()
+	requireRecoveryRisk(t, cluster, func() *caller {
+		restarted := cluster.startGateway(2)
+		// The ledger names a predecessor whose last block the gateway has yet to learn.
+		time.Sleep(2 * time.Second)
+		require.ErrorIs(t, restarted.gateway.CheckRecovery(), checkpoint.ErrRecoveryUnchecked)
+		restarted.addPredecessor(lastSequence)
+		return restarted
+	}, sequence)
 }

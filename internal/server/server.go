@@ -55,6 +55,8 @@ type Options struct {
 	// RunGateway, if set, runs beside the replica until its context ends. Its error stops the replica.
 	// It passes to onOrdering what it learns as a client of the other replicas.
 	RunGateway func(ctx context.Context, onOrdering func(query.Ordering), isCaughtUp func() bool) error
+	// CheckGatewayRecovery, if set, returns why that gateway may be unable to pay after the loss of the disk. It must not block.
+	CheckGatewayRecovery func() error
 	// Intercept, if set, makes the replica faulty. Only fault tests set it.
 	Intercept InterceptorFactory
 }

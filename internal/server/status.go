@@ -53,6 +53,11 @@ func (s *server) getStatus() admin.Status {
 		LogStallMs: n.LogStall.Milliseconds(), Epoch: n.Epoch, ProtocolVersion: n.ProtocolVersion, GatewayEmbedded: s.RunGateway != nil,
 		ClockStepMs: n.ClockStep.Milliseconds(), ClockSkewMs: n.ClockSkew.Milliseconds(), Problems: s.Health.ListProblems(),
 	}
+	if s.CheckGatewayRecovery != nil {
+		if err := s.CheckGatewayRecovery(); err != nil {
+			status.GatewayRecoveryRisk = err.Error()
+		}
+	}
 	if n.Transfer != nil {
 		status.Transfer = &admin.Transfer{Sequence: n.Transfer.Sequence, FetchedBytes: n.Transfer.FetchedBytes, TotalBytes: n.Transfer.TotalBytes}
 	}

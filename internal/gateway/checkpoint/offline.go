@@ -2,7 +2,9 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
@@ -11,20 +13,54 @@ import (
 // ProblemHistoryOffline means that the member could not pay after the loss of the gateway's disk.
 const ProblemHistoryOffline = "gateway_recovery_history_offline"
 
-// reportOfflineHistory probes once in each Interval. It omits FindOfflineBlock while a checkpoint would survive the disk.
+// laggingProbeInterval separates the probes of a gateway that has not caught up, which may not reach every replica yet.
+const laggingProbeInterval = 10 * time.Second
+
+// ErrRecoveryUnchecked is the result of CheckRecovery until the first probe of history has ended.
+var ErrRecoveryUnchecked = errors.New("the gateway has not yet checked that the history for a rebuild of its outbox is online; that needs its outbox and f+1 replicas")
+
+// CheckRecovery returns nil only if the member is known to be able to pay again after the loss of the gateway's disk.
+func (m *Monitor) CheckRecovery() error {
+	if !m.hasProbed.Load() && !m.DescribeGateway().HasCaughtUpPeer {
+		return ErrRecoveryUnchecked
+	}
+	return m.checkOfflineHistory()
+}
+
+// reportOfflineHistory probes once in each Interval.
 func (m *Monitor) reportOfflineHistory(ctx context.Context) {
 	condition := m.Health.Register(ProblemHistoryOffline, health.Warning, 0)
-	for delay := statusInterval; wait.Sleep(ctx, delay) == nil; {
-		if m.latest.Load() == nil || !m.DescribeGateway().IsCaughtUp {
-			continue
+	var probeTime time.Time
+	for wait.Sleep(ctx, min(statusInterval, m.Interval)) == nil {
+		gateway := m.DescribeGateway()
+		if gateway.Outbox != nil && time.Now().After(probeTime) && m.probeHistory(ctx) == nil {
+			probeTime = time.Now().Add(m.Interval)
+			if !gateway.IsCaughtUp {
+				probeTime = time.Now().Add(min(laggingProbeInterval, m.Interval))
+			}
 		}
-		delay = m.Interval
-		if m.EstimateDiskLoss().RecoverySource == SourceHistory {
-			m.offlineSequence.Store(uint64(m.FindOfflineBlock(ctx)))
+		// Until the first round, a checkpoint may still turn out to cover the block.
+		if m.latest.Load() != nil {
+			condition.Report(m.checkOfflineHistory())
 		}
-		m.offlinePredecessorSequence.Store(uint64(m.FindOfflinePredecessorBlock(ctx)))
-		condition.Report(m.checkOfflineHistory())
 	}
+}
+
+// probeHistory omits FindOfflineBlock while a checkpoint would survive the disk.
+func (m *Monitor) probeHistory(ctx context.Context) error {
+	predecessorSequence, err := m.FindOfflinePredecessorBlock(ctx)
+	if err != nil {
+		return err
+	}
+	m.offlinePredecessorSequence.Store(uint64(predecessorSequence))
+	if m.EstimateDiskLoss().RecoverySource == SourceHistory {
+		m.offlineSequence.Store(uint64(m.FindOfflineBlock(ctx)))
+	}
+	// A probe that ctx has ended finds no block.
+	if ctx.Err() == nil {
+		m.hasProbed.Store(true)
+	}
+	return ctx.Err()
 }
 
 func (m *Monitor) checkOfflineHistory() error {

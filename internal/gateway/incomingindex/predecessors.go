@@ -140,7 +140,9 @@ func (p *Predecessors) Run(ctx context.Context, reportFailure func(error)) {
 				})
 			})
 		case <-time.After(p.getPollInterval()):
-			p.pollLedger(ctx)
+			pollContext, cancel := context.WithTimeout(ctx, followInterval)
+			_ = p.pollLedger(pollContext) // After a failure, the request that needs an index starts it, with OrderRead.
+			cancel()
 		case <-ctx.Done():
 			return
 		}
@@ -154,17 +156,27 @@ func (p *Predecessors) getPollInterval() time.Duration {
 	return predecessorPollInterval
 }
 
-// pollLedger starts an index before a request needs it. After a failure that request does, with OrderRead.
-func (p *Predecessors) pollLedger(ctx context.Context) {
+// pollLedger starts the index of each predecessor that f+1 replicas name.
+func (p *Predecessors) pollLedger(ctx context.Context) error {
 	// No motion gives accounts to a participant.
 	if p.config.Reader.IsParticipant() {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, followInterval)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	for _, read := range p.listReads() {
-		if answer, err := p.config.Reader.QueryAgreedAnswer(ctx, read); err != nil || p.AddResult(answer) != nil {
-			return
+	for {
+		reads := p.listReads()
+		for _, read := range reads {
+			answer, err := p.config.Reader.QueryAgreedAnswer(ctx, read)
+			if err == nil {
+				err = p.AddResult(answer)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if len(p.ListIndexes()) < len(reads) {
+			return nil
 		}
 	}
 }

@@ -77,16 +77,26 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 
 // FindOfflineBlock returns a block that a rebuild of an index of undated payments needs and that f+1 replicas do not serve, or 0.
 // History goes offline from its start, so it reads only the oldest block of each complete index.
-func (p *Predecessors) FindOfflineBlock(ctx context.Context) protocol.Sequence {
+// It fails while a predecessor or the extent of its index is unknown.
+func (p *Predecessors) FindOfflineBlock(ctx context.Context) (protocol.Sequence, error) {
+	if err := p.pollLedger(ctx); err != nil {
+		return 0, err
+	}
 	for _, index := range p.ListIndexes() {
-		if cursor := index.undated.GetCursor(); cursor > index.retirement {
+		index.undated.mutex.Lock()
+		isOpen, cursor := index.undated.store != nil, index.undated.cursor
+		index.undated.mutex.Unlock()
+		if !isOpen {
+			return 0, fmt.Errorf("the index of the undated payments of former member %d is not open", index.Identity.Member)
+		}
+		if cursor > index.retirement {
 			oldest := cursor - index.retirement
-			if _, err := index.undated.scanUndatedRecords(ctx, oldest, oldest); err != nil && ctx.Err() == nil {
-				return oldest
+			if _, err := index.undated.scanUndatedRecords(ctx, oldest, oldest); err != nil {
+				return oldest, ctx.Err()
 			}
 		}
 	}
-	return 0
+	return 0, nil
 }
 
 // isWaived reports whether payments go ahead without the index, because replicas of v0.5.0 cannot say where it begins. None of

@@ -118,7 +118,7 @@ func (m *Monitor) GetStatus() Status {
 	}
 	status.QuorumMargin = status.AvailableCount - status.Quorum
 	status.CanRestart = status.CountAvailableWithout(status.ID) >= status.Quorum
-	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant
+	status.CanReplaceDisk = status.CanRestart && status.History.IsRedundant && status.GatewayRecoveryRisk == ""
 	// A replica that is starting, or that catches up from a few peers, also advances during a halt.
 	hasAdvanced := current.sequence > required.sequence && (status.QuorumMargin >= 0 || transition.hasAdvancedWithoutQuorum(current.sequence)) &&
 		(status.State == StateActive || status.State != StateStarting && status.ReachableCount > status.MaxFaulty+1)

@@ -66,6 +66,8 @@ type Status struct {
 	MaxFaulty   int    `json:"max_faulty"`
 	// GatewayEmbedded is true if Problems covers the member's gateway.
 	GatewayEmbedded bool `json:"gateway_embedded"`
+	// GatewayRecoveryRisk, unless it is empty, says why that gateway may be unable to pay after the loss of the disk.
+	GatewayRecoveryRisk string `json:"gateway_recovery_risk,omitempty"`
 	// HasOwnRequests is true while requests that this replica accepted have yet to commit.
 	HasOwnRequests bool `json:"-"`
 	// Transfer is nil unless a snapshot transfer is in progress.
@@ -85,7 +87,7 @@ type Status struct {
 	QuorumMargin int `json:"quorum_margin"`
 	// CanRestart is true if a quorum of the other available replicas all reach each other.
 	CanRestart bool `json:"can_restart"`
-	// CanReplaceDisk is true if CanRestart and History.IsRedundant are.
+	// CanReplaceDisk is true if CanRestart and History.IsRedundant are, and there is no GatewayRecoveryRisk.
 	CanReplaceDisk bool `json:"can_replace_disk"`
 	// IsQuorumForming is true for two windows after a quorum has become reachable. The conditions then name no replica.
 	IsQuorumForming bool `json:"quorum_forming"`
