@@ -9,4 +9,8 @@
 - **Cost.** One read of a block in each interval, and one at each replica while it is offline. A gateway that reaches no replica reports the problem too.
 - **Limits.** The probe trusts the replica that serves the block, which may be the member's own. It misses a gap after that block, and a checkpoint that is older than the offline history,
   which `gateway_checkpoint_failing` has long reported. `--can-replace-disk` sees only a gateway that runs in the replica.
+- **After a restart.** The check took the absence of the problem for a yes, so it succeeded for the 1 to 2 s before the first probe, and for a whole interval if that probe preceded the discovery of a predecessor.
+  `can_replace_disk` of the replica's status ignored the problem altogether. The status now has `gateway_recovery_risk`, which is set until a complete probe has cleared it, and both use that.
+  A problem for the unchecked state was rejected, since every start would log a warning. A gateway that cannot open its outbox now fails the check, because nothing is known.
+  `TestRestartedGatewayVouchesForItsRecoveryOnlyAfterAProbe` and `TestRestartedSuccessorVouchesForItsRecoveryOnlyOnceItKnowsItsPredecessor` show it.
 - **Test.** `TestStatusNamesAnOfflineBlockThatARebuildNeeds` and `TestOfflineHistoryOfAGatewayForbidsOnlyADiskReplacement`.
