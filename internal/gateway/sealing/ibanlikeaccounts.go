@@ -5,12 +5,18 @@ package sealing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
+
+// listingRetryDelay leaves a replica that scans its accounts most of its time for execution.
+const listingRetryDelay = 20 * time.Millisecond
 
 // ibanLikeListing holds the accounts whose IDs resemble an IBAN under one bank code.
 type ibanLikeListing struct {
@@ -57,7 +63,12 @@ func (s *Sealer) queryIBANLikeAccounts(ctx context.Context, callTime time.Durati
 	if _, err := s.confirmOwners(ctx, callTime); err != nil {
 		return nil, err
 	}
-	response, err := s.config.Ledger.QueryAgreedAnswer(ctx, payment.AppendQueryIBANLikeAccounts(nil, bankCode))
+	request := payment.AppendQueryIBANLikeAccounts(nil, bankCode)
+	response, err := s.config.Ledger.QueryAgreedAnswer(ctx, request)
+	// A replica that has just started refuses while it has accounts to scan, and scans some for each query.
+	for isRefusal(err) && wait.Sleep(ctx, listingRetryDelay) == nil {
+		response, err = s.config.Ledger.QueryAgreedAnswer(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -66,4 +77,9 @@ func (s *Sealer) queryIBANLikeAccounts(ctx context.Context, callTime time.Durati
 		return &ibanLikeListing{}, nil // Replicas of v0.5.0 lack the query.
 	}
 	return &ibanLikeListing{digests: newAccountDigestSet(digests), isComplete: len(digests) < payment.MaxIBANLikeAccounts}, err
+}
+
+func isRefusal(err error) bool {
+	_, isRefused := errors.AsType[*query.ApplicationError](err)
+	return isRefused
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -17,13 +18,19 @@ const ibanLikeBankCode = "DE37040044"
 type mappedCluster struct {
 	*staleCluster
 	response []byte
+	// refusalCount queries are refused first.
+	refusalCount int
 	// queries holds all but those for the bank codes.
 	queries []string
 }
 
-func (c *mappedCluster) QueryAgreedAnswer(_ context.Context, query []byte) ([]byte, error) {
-	if _, isValid := payment.DecodeQueryBankCodes(query); !isValid {
-		c.queries = append(c.queries, string(query))
+func (c *mappedCluster) QueryAgreedAnswer(_ context.Context, payload []byte) ([]byte, error) {
+	if _, isValid := payment.DecodeQueryBankCodes(payload); !isValid {
+		if c.refusalCount > 0 {
+			c.refusalCount--
+			return nil, &query.ApplicationError{Message: "repeat the query"}
+		}
+		c.queries = append(c.queries, string(payload))
 		return c.response, nil
 	}
 	listed := payment.BankCodeOwner{HasOwner: true, IsMapped: true, Member: 1}
@@ -46,7 +53,7 @@ func TestOnlyACompleteListingRefusesAnIDThatResemblesAnIBAN(t *testing.T) {
 			committee := fixture.NewCommittee(4)
 			committee.Version = protocol.Version5
 			stale.epochs = protocol.NewEpochs(committee)
-			cluster := &mappedCluster{staleCluster: stale, response: test.response}
+			cluster := &mappedCluster{staleCluster: stale, response: test.response, refusalCount: 2}
 			config := sealer.config
 			config.Ledger = cluster
 			isCustomer, err := New(config).FindCustomers(t.Context(), accountID, mistypedID)

@@ -97,9 +97,6 @@ func (ledger *Ledger) queryEnvelopes(member int, kind payment.Kind, query []byte
 	case ledger.state.version >= versionAccountDigests && payment.IsQueryAccountDigests(query):
 		return ledger.queryAccountDigests()
 	}
-	if bankCode, isValid := payment.DecodeQueryIBANLikeAccounts(query); isValid {
-		return ledger.queryIBANLikeAccounts(bankCode)
-	}
 	if accountIDs, isValid := payment.DecodeQueryCreditors(query); isValid && ledger.state.version >= payment.CreditorQueryVersion {
 		return payment.EncodeCreditors(ledger.describeCreditors(accountIDs))
 	}

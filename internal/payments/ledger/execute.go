@@ -218,6 +218,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	if payment.IsQueryRevocations(query) {
 		return payment.EncodeRevocations(ledger.state.revocations[caller.Member]), nil
 	}
+	if bankCode, isValid := payment.DecodeQueryIBANLikeAccounts(query); isValid && ledger.state.version >= versionEnvelopes {
+		return ledger.queryIBANLikeAccounts(bankCode)
+	}
 	if response := ledger.queryEnvelopes(caller.Member, instruction.Kind, query); response != nil {
 		return response, nil
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -90,7 +91,28 @@ func TestWindowsIndexIBANLikeAccountsBeforeTheFirstQuery(t *testing.T) {
 	}
 	require.Equal(t, len(index.digests) > 1, true)
 	for code := range index.digests {
-		require.Equal(t, slices.Equal(scanned.queryIBANLikeAccounts(code), unscanned.queryIBANLikeAccounts(code)), true)
+		expected, err := scanned.queryIBANLikeAccounts(code)
+		require.NoError(t, err)
+		actual, err := unscanned.queryIBANLikeAccounts(code)
+		require.NoError(t, err)
+		require.Equal(t, slices.Equal(actual, expected), true)
 	}
 	require.Equal(t, len(unscanned.state.ibanLikeAccounts.digests), len(index.digests))
+}
+
+func TestQueryForIBANLikeAccountsScansABoundedPart(t *testing.T) {
+	const accountCount, ibanLikeID = 3 * scanCostPerQuery / otherIDScanCost, "DE88370400440532013000"
+	ledger := &Ledger{table: newTable(), state: &state{}}
+	for index := range accountCount {
+		ledger.table.appendAccount(fmt.Append(nil, "account-", index), 0, 0)
+	}
+	ledger.table.appendAccount([]byte(ibanLikeID), 0, 0)
+	for queryCount := 1; queryCount <= 3; queryCount++ {
+		_, err := ledger.queryIBANLikeAccounts("DE37040044")
+		require.ErrorIs(t, err, errScanIncomplete)
+		require.Equal(t, ledger.state.ibanLikeAccounts.scannedCount, queryCount*accountCount/3)
+	}
+	response, err := ledger.queryIBANLikeAccounts("DE37040044")
+	require.NoError(t, err)
+	require.DeepEqual(t, response, payment.EncodeIBANLikeAccounts([]payment.AccountDigest{payment.NewAccountDigest(ibanLikeID)}))
 }
