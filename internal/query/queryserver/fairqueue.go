@@ -15,19 +15,20 @@ type fairQueue struct {
 	idleCount int
 	// virtualTime is the latest start of a query that has got a worker.
 	virtualTime time.Duration
-	// waiters is in ascending order of start. It is empty unless idleCount is 0.
+	// waiters is in ascending order of priority. It is empty unless idleCount is 0.
 	waiters []*queueWaiter
 }
 
 type queueWaiter struct {
-	start   time.Duration
-	granted chan struct{}
+	// priority is start plus the time for which the task may run.
+	start, priority time.Duration
+	granted         chan struct{}
 }
 
 // runTask waits for a worker and calls task. finish is the virtual time up to which the member has used workers. Calls
-// with the same finish must not overlap.
-func (q *fairQueue) runTask(ctx context.Context, finish *time.Duration, task func()) error {
-	waiter := q.addWaiter(*finish)
+// with the same finish must not overlap. Shorter tasks pass one for up to its expectedTime.
+func (q *fairQueue) runTask(ctx context.Context, finish *time.Duration, expectedTime time.Duration, task func()) error {
+	waiter := q.addWaiter(*finish, expectedTime)
 	select {
 	case <-waiter.granted:
 	case <-ctx.Done():
@@ -43,14 +44,21 @@ func (q *fairQueue) runTask(ctx context.Context, finish *time.Duration, task fun
 	return nil
 }
 
-func (q *fairQueue) addWaiter(finish time.Duration) *queueWaiter {
+func (q *fairQueue) addWaiter(finish, expectedTime time.Duration) *queueWaiter {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	waiter := &queueWaiter{start: max(finish, q.virtualTime), granted: make(chan struct{})}
-	index := sort.Search(len(q.waiters), func(index int) bool { return q.waiters[index].start > waiter.start })
+	waiter.priority = waiter.start + expectedTime
+	index := sort.Search(len(q.waiters), func(index int) bool { return q.waiters[index].priority > waiter.priority })
 	q.waiters = slices.Insert(q.waiters, index, waiter)
 	q.grantWorkers()
 	return waiter
+}
+
+func (q *fairQueue) hasWaiters() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.waiters) > 0
 }
 
 // removeWaiter returns false if waiter has got a worker.

@@ -73,8 +73,18 @@ func (share *memberShare) runQuery(ctx context.Context, scan *scanner, answer fu
 	defer share.running.Release(1)
 	var response []byte
 	var answerErr error
-	if err := share.workers.runTask(ctx, &share.finish, func() { response, answerErr = answer() }); err != nil {
-		return nil, err
+	// A preempted query starts again, because a suspended one would keep the blocks that it has read in memory.
+	for attempt := 0; attempt == 0 || scan.slice.isExceeded; attempt++ {
+		response = nil
+		scan.slice = timeSlice{}
+		expectedTime := maxPageTime
+		if attempt < len(sliceLengths) {
+			scan.slice = timeSlice{length: sliceLengths[attempt], workers: share.workers}
+			expectedTime = sliceLengths[attempt]
+		}
+		if err := share.workers.runTask(ctx, &share.finish, expectedTime, func() { response, answerErr = answer() }); err != nil {
+			return nil, err
+		}
 	}
 	// The debt delays the member's next query, even on another connection.
 	share.budget.ReserveN(time.Now(), min(scan.bytesRead, share.budget.Burst()))

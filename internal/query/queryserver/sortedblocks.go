@@ -148,6 +148,9 @@ func (c *sortedBlockCache) addBlock(sequence protocol.Sequence, block *sortedBlo
 
 // readParticipantBlock returns the part of the participant member in block sequence.
 func (s *scanner) readParticipantBlock(ctx context.Context, member protocol.MemberID, sequence protocol.Sequence) (*participantBlock, error) {
+	if err := s.slice.checkTime(); err != nil {
+		return nil, err
+	}
 	s.bytesRead += selectionCost
 	sorted := s.sortedBlocks.findBlock(sequence)
 	if sorted == nil {

@@ -43,6 +43,7 @@ type scanner struct {
 	sortedBlocks *sortedBlockCache
 	// progress is set for the query of a participant.
 	progress *progress
+	slice    timeSlice
 }
 
 func (s *scanner) readBlock(ctx context.Context, sequence protocol.Sequence) (protocol.ExecutedBlock, error) {
