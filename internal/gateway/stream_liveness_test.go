@@ -56,3 +56,29 @@ func TestFollowedStreamEndsIfOnlyAStaleReplicaConfirmsThatItIsIdle(t *testing.T)
 	require.Equal(t, event.Type, api.EventError)
 	require.Equal(t, strings.Contains(event.Message, "cannot tell whether"), true)
 }
+
+// Of the two replicas that deny the next block, one may be cut off and the other Byzantine.
+func TestFollowedStreamStaysIdleOnlyBesideAQuorum(t *testing.T) {
+	for stoppedCount, expectedType := range map[int]string{1: api.EventProgress, 2: api.EventError} {
+		t.Run(expectedType, func(t *testing.T) {
+			cluster := newScriptedCluster(t)
+			response := cluster.startPayer().sendRequest(http.MethodGet, "/v1/stream?incoming=true&follow=true", nil)
+			defer response.Body.Close()
+			decoder := jsontext.NewDecoder(response.Body)
+			for index := range stoppedCount {
+				cluster.stopReplica[replicaCount-1-index]()
+			}
+			// The first strict check ends with the third idle interval.
+			event := api.StreamEvent{Type: api.EventProgress}
+			for idleCount := 0; idleCount < 4 && event.Type == api.EventProgress; {
+				previousSequence := event.NextSequence
+				event = api.StreamEvent{}
+				require.NoError(t, json.UnmarshalDecode(decoder, &event))
+				if event.NextSequence == previousSequence {
+					idleCount++
+				}
+			}
+			require.Equal(t, event.Type, expectedType)
+		})
+	}
+}

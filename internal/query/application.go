@@ -89,12 +89,15 @@ func (r *Reader) newStateQuery(committee *protocol.Committee, request Request) f
 }
 
 // CheckBlockVisibility returns nil once f+1 voters have executed block sequence, so that it can be read, or once so many
-// have not that the others are no quorum. Fewer of those may be cut off from a cluster that continues. payload is any
-// query of the application, of whose answers and refusals only the block counts.
-func (r *Reader) CheckBlockVisibility(ctx context.Context, sequence protocol.Sequence, payload []byte) error {
+// have not that the others are no quorum. Fewer of those may be cut off from a cluster that continues. With isStrict,
+// f of those do not count, since they may lie. payload is any query of the application, of whose answers and refusals only the block counts.
+func (r *Reader) CheckBlockVisibility(ctx context.Context, sequence protocol.Sequence, payload []byte, isStrict bool) error {
 	return r.retryAcrossEpochs(func(committee *protocol.Committee) error {
 		agreementCount := r.getAgreementCount(committee)
 		blockingCount := committee.VoterCount() - committee.Quorum() + 1
+		if isStrict {
+			blockingCount += committee.MaxFaulty()
+		}
 		hasExecuted := map[protocol.MemberID]bool{}
 		attempt := r.newStateQuery(committee, Request{Kind: KindApplication, Payload: payload})
 		return gatherRepeatedAnswers(ctx, r.ranking, committee, agreementCount, attempt, func(replica protocol.MemberID, answer StateAnswer) (missingCount int, asksAgain bool) {

@@ -17,19 +17,22 @@ func TestBlockVisibilityNeedsItsHoldersOrAMemberOfEveryQuorum(t *testing.T) {
 	for name, test := range map[string]struct {
 		voterCount int
 		// heights are the last executed blocks of the first replicas. The others are unreachable.
-		heights   []protocol.Sequence
-		isVisible bool
+		heights                      []protocol.Sequence
+		isVisible, isStrictlyVisible bool
 	}{
-		"halt":                     {4, []protocol.Sequence{9, 9}, true},
-		"new block":                {4, []protocol.Sequence{10, 11}, true},
-		"one replica":              {4, []protocol.Sequence{9}, false},
-		"stale replica":            {4, []protocol.Sequence{10, 9}, false},
-		"false height":             {4, []protocol.Sequence{1000, 9, 9}, true},
-		"minority of six":          {6, []protocol.Sequence{9, 9}, false},
-		"half of six":              {6, []protocol.Sequence{9, 9, 9}, true},
-		"new block at two of six":  {6, []protocol.Sequence{10, 10}, true},
-		"two stale of three":       {6, []protocol.Sequence{9, 9, 10}, false},
-		"two stale beside a block": {6, []protocol.Sequence{9, 9, 10, 10}, true},
+		"idle quorum":              {4, []protocol.Sequence{9, 9, 9}, true, true},
+		"idle quorum of six":       {6, []protocol.Sequence{9, 9, 9, 9}, true, true},
+		"false height of all":      {4, []protocol.Sequence{1000, 9, 9, 9}, true, true},
+		"halt":                     {4, []protocol.Sequence{9, 9}, true, false},
+		"new block":                {4, []protocol.Sequence{10, 11}, true, true},
+		"one replica":              {4, []protocol.Sequence{9}, false, false},
+		"stale replica":            {4, []protocol.Sequence{10, 9}, false, false},
+		"false height":             {4, []protocol.Sequence{1000, 9, 9}, true, false},
+		"minority of six":          {6, []protocol.Sequence{9, 9}, false, false},
+		"half of six":              {6, []protocol.Sequence{9, 9, 9}, true, false},
+		"new block at two of six":  {6, []protocol.Sequence{10, 10}, true, true},
+		"two stale of three":       {6, []protocol.Sequence{9, 9, 10}, false, false},
+		"two stale beside a block": {6, []protocol.Sequence{9, 9, 10, 10}, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			committee := fixture.NewCommittee(test.voterCount)
@@ -44,7 +47,10 @@ func TestBlockVisibilityNeedsItsHoldersOrAMemberOfEveryQuorum(t *testing.T) {
 				}, 0)
 				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 				defer cancel()
-				require.Equal(t, reader.CheckBlockVisibility(ctx, next, nil) == nil, test.isVisible)
+				require.Equal(t, reader.CheckBlockVisibility(ctx, next, nil, false) == nil, test.isVisible)
+				ctx, cancel = context.WithTimeout(t.Context(), 4*time.Second)
+				defer cancel()
+				require.Equal(t, reader.CheckBlockVisibility(ctx, next, nil, true) == nil, test.isStrictlyVisible)
 			})
 		})
 	}

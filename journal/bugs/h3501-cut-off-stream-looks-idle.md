@@ -22,4 +22,10 @@ Requiring a quorum was rejected, because it ends streams during a halt. Ending t
 `TestFollowedStreamEndsIfOnlyAStaleReplicaConfirmsThatItIsIdle` and `TestBlockVisibilityNeedsItsHoldersOrAMemberOfEveryQuorum` show the fix.
 
 The cost is one more query in each check if the voter count is 3f+3, and an idle stream then also ends if its gateway reaches only f+1 current replicas.
-A Byzantine replica that denies the block still counts, so with stale ones it can keep a partitioned gateway's stream idle.
+
+## A Byzantine replica counted too
+
+One that denied the block could, with stale ones, keep a partitioned gateway's stream idle for ever. No check can tell that from a halt in which the same replicas are the only ones left, so one of the two must end the stream.
+From the second idle interval on, the check needs f more denials, which is a quorum of 3f+1 voters. The stream thus ends after 12 s. `TestFollowedStreamStaysIdleOnlyBesideAQuorum` shows it.
+
+The cost is that a halt with more than f unreachable voters now ends followed streams after 12 s, and their callers reconnect once the cluster orders again. A long idle stream makes 2f+1 queries every 4 s.

@@ -54,8 +54,8 @@ type selection struct {
 	existingSequence protocol.Sequence
 	// readHead returns a block that follows every payment that was saved before it was called.
 	readHead func(ctx context.Context) (protocol.Sequence, error)
-	// checkLiveness returns an error if the gateway could not learn of block next.
-	checkLiveness func(ctx context.Context, next protocol.Sequence) error
+	// checkLiveness returns an error if the gateway could not learn of block next. isStrict is that of query.Reader.CheckBlockVisibility.
+	checkLiveness func(ctx context.Context, next protocol.Sequence, isStrict bool) error
 }
 
 // stream is one call of GET /v1/stream.
@@ -240,7 +240,7 @@ func (s *stream) run(ctx context.Context) error {
 		last = math.MaxUint64
 	}
 	var entries []query.Entry
-	isIdle := false
+	idleCount := 0
 	for idleSince := time.Now(); next.Sequence <= last; {
 		// A caller that resumes at next_sequence would receive the payments before from_index again.
 		if next.Index == 0 {
@@ -264,21 +264,24 @@ func (s *stream) run(ctx context.Context) error {
 		}
 		pageContext, cancel := context.WithTimeout(ctx, timeout)
 		// A gateway that is cut off times out like one whose cluster is idle.
-		if isIdle {
-			if err := s.checkLiveness(pageContext, next.Sequence); err != nil {
+		if idleCount > 0 {
+			// The strict check also fails in a halt, so a short one is spared it.
+			if err := s.checkLiveness(pageContext, next.Sequence, idleCount > 1); err != nil {
 				cancel()
 				return err
 			}
 		}
 		page, following, err := s.readEntries(pageContext, next.Sequence, last)
-		isIdle = isAtHead && pageContext.Err() != nil && ctx.Err() == nil
+		if idleCount++; !isAtHead || pageContext.Err() == nil || ctx.Err() != nil {
+			idleCount = 0
+		}
 		cancel()
 		if err := s.checkCaller(ctx); err != nil {
 			return err
 		}
 		if entries = page; err == nil {
 			next, idleSince = api.Position{Sequence: following}, time.Now()
-		} else if !isIdle {
+		} else if idleCount == 0 {
 			return err
 		}
 	}
@@ -295,8 +298,8 @@ func (s *stream) refreshHead(ctx context.Context) {
 }
 
 // checkReplicas returns an error unless the replicas show whether block next exists. They answer no query of a retired key.
-func (s *Server) checkReplicas(ctx context.Context, next protocol.Sequence) error {
-	if err := s.Reader.CheckBlockVisibility(ctx, next, payment.AppendReadPosition(nil)); err != nil {
+func (s *Server) checkReplicas(ctx context.Context, next protocol.Sequence, isStrict bool) error {
+	if err := s.Reader.CheckBlockVisibility(ctx, next, payment.AppendReadPosition(nil), isStrict); err != nil {
 		return fmt.Errorf("this gateway cannot tell whether there are new payments; use another: %w", err)
 	}
 	return nil

@@ -38,7 +38,7 @@ func TestFollowedStreamTellsMissingHistoryFromIdleness(t *testing.T) {
 			buffer := bufio.NewWriter(recorder)
 			followed := &stream{isFollowing: true, writer: recorder, buffer: buffer, encoder: jsontext.NewEncoder(buffer), selection: &selection{
 				Server: s, checkCaller: func(context.Context) error { return nil }, start: api.Position{Sequence: head + 1}, existingSequence: head,
-				checkLiveness: func(context.Context, protocol.Sequence) error { return nil },
+				checkLiveness: func(context.Context, protocol.Sequence, bool) error { return nil },
 				readHead: func(context.Context) (protocol.Sequence, error) {
 					head++
 					return head, nil
