@@ -20,4 +20,10 @@ While others wait, a participant's query now gets 10 ms, then 50 ms, and only th
 | One short attempt, and then the priority of a whole page | Among many busy participants, a correct query of 15 ms would wait until each of them had used 250 ms |
 
 `TestCheapQueryPassesExpensiveOnesThatBeginAtOnce` measured 7.4 s without the change, and requires 0.5 s. `TestPreemptedQueryGivesTheSamePage` covers the repetition.
-The cost is up to 60 ms of repeated work for a long query, less what the cache of sorted blocks keeps. The cost of a participant's ordered reads of a business day is unchanged.
+The cost is up to 60 ms of repeated work for a long query, less what the cache of sorted blocks keeps.
+
+## Ordered reads of a business day
+
+They took 14 times as long as transfers of equal weight. Each built the participant's view, encoded it, and for a day without blocks decoded and encoded it again, with 12 allocations and more.
+It is now encoded once, on the stack. A cache was rejected, because participants times days exceed any. No result changes: 450 days of three members' reads and queries, expired ones included, had the same hash before and after.
+`TestParticipantsReadOfADayAllocatesNothing` shows it.

@@ -21,11 +21,11 @@ func (s *state) selectDay(date payment.Date) (payment.Date, *closedDay) {
 // encodeDay returns the two parts of payment.AppendDay for the results of selectDay, as member sees them. The
 // caller must not modify them.
 func (s *state) encodeDay(member int, date payment.Date, closed *closedDay) (summary, flows []byte) {
-	if closed == nil {
-		return s.encodeOpenDay(member), nil
-	}
 	if s.isParticipant(member) {
-		closed = s.getOwnClosedDay(member, closed)
+		return s.appendOwnDay(nil, nil, member, date, closed)
+	}
+	if closed == nil {
+		return s.encodeOpenDay(), nil
 	}
 	if date == closed.date {
 		return closed.summary, closed.flows
@@ -36,13 +36,8 @@ func (s *state) encodeDay(member int, date payment.Date, closed *closedDay) (sum
 	return day.AppendSummary(nil), flows
 }
 
-func (s *state) encodeOpenDay(member int) []byte {
-	var day *payment.Day
-	if s.isParticipant(member) {
-		day = newOwnView(member, s.day.members[member])
-	} else {
-		day = s.getSharedView()
-	}
+func (s *state) encodeOpenDay() []byte {
+	day := s.getSharedView()
 	day.Date, day.FirstSequence, day.CloseTime = s.calendar.Today, s.day.firstSequence, s.closeTime.UnixNano()
 	for index, balances := range day.Members {
 		day.Members[index] = payment.MemberDay{Opening: balances.Opening, Reassigned: balances.Reassigned}
@@ -72,8 +67,11 @@ func (s *state) readDay(member int, date payment.Date) payment.Result {
 
 // getDayDigest caches the digests of the shared view, because one costs time for every member and the instruction has three bytes.
 func (s *state) getDayDigest(member int, date payment.Date, closed *closedDay) [sha256.Size]byte {
-	isShared := !s.isParticipant(member)
-	if digest, isCached := s.dayDigests[date]; isCached && isShared {
+	if s.isParticipant(member) {
+		summary, _ := s.appendOwnDay(make([]byte, 0, maxOwnDaySize), make([]byte, 0, maxOwnDaySize), member, date, closed)
+		return sha256.Sum256(summary)
+	}
+	if digest, isCached := s.dayDigests[date]; isCached {
 		return digest
 	}
 	summary, _ := s.encodeDay(member, date, closed)
@@ -81,9 +79,7 @@ func (s *state) getDayDigest(member int, date payment.Date, closed *closedDay) [
 	if s.dayDigests == nil {
 		s.dayDigests = map[payment.Date][sha256.Size]byte{}
 	}
-	if isShared {
-		s.dayDigests[date] = digest
-	}
+	s.dayDigests[date] = digest
 	return digest
 }
 

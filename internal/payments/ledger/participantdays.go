@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -84,40 +85,41 @@ func (s *state) listSharedFlows() (flows []payment.Flow) {
 	return appendFlow(flows, others, others, external.betweenParticipants)
 }
 
-// newOwnView returns the Members and MemberNumbers that the participant member sees.
-func newOwnView(member int, balances payment.MemberDay) *payment.Day {
-	return &payment.Day{Members: []payment.MemberDay{balances, {}}, MemberNumbers: []int{member, payment.OtherMembers}}
-}
-
 // participantDay is one participant's part of a closed day.
 type participantDay struct {
 	balances payment.MemberDay
 	memberTurnover
 }
 
-// visitWords calls visit with each field.
-func (p *participantDay) visitWords(visit func(*uint64)) {
+// visitWords calls visit with each field, and stores its result there.
+func (p *participantDay) visitWords(visit func(uint64) uint64) {
 	for _, balance := range [...]*int64{&p.balances.Opening, &p.balances.Closing, &p.balances.Reassigned} {
-		word := uint64(*balance)
-		visit(&word)
-		*balance = int64(word)
+		*balance = int64(visit(uint64(*balance)))
 	}
 	for _, turnover := range [...]*payment.Turnover{&p.balances.Funded, &p.balances.Defunded, &p.Sent, &p.Received, &p.Internal} {
 		// A turnover without a transfer takes one byte.
-		visit(&turnover.Count)
+		turnover.Count = visit(turnover.Count)
 		if turnover.Count > 0 {
-			visit(&turnover.Low)
-			visit(&turnover.High)
+			turnover.Low = visit(turnover.Low)
+			turnover.High = visit(turnover.High)
 		}
 	}
 }
 
+func (p *participantDay) appendEncoding(buffer []byte) []byte {
+	p.visitWords(func(word uint64) uint64 {
+		buffer = binary.AppendUvarint(buffer, word)
+		return word
+	})
+	return buffer
+}
+
 // decodeParticipantDay returns the zero value for empty data.
 func decodeParticipantDay(data []byte) (day participantDay, rest []byte) {
-	day.visitWords(func(word *uint64) {
+	day.visitWords(func(uint64) uint64 {
 		value, size := binary.Uvarint(data)
-		*word = value
 		data = data[max(size, 0):]
+		return value
 	})
 	return day, data
 }
@@ -137,7 +139,7 @@ func (s *state) closeParticipantDays() (closed closedParticipantDays) {
 	}
 	for member := external.firstParticipant; member < len(s.day.members); member++ {
 		day := participantDay{s.day.members[member], external.members[member]}
-		day.visitWords(func(word *uint64) { closed.encoded = binary.AppendUvarint(closed.encoded, *word) })
+		closed.encoded = day.appendEncoding(closed.encoded)
 	}
 	clear(external.members)
 	external.betweenParticipants = payment.Turnover{}
@@ -166,18 +168,44 @@ func (s *state) findExpiredDay() *closedDay {
 	return &s.closedDays[len(s.closedDays)-1-ParticipantRetentionDays]
 }
 
-// getOwnClosedDay returns closed as the participant member sees it. An expired day keeps its blocks, and has no members.
-func (s *state) getOwnClosedDay(member int, closed *closedDay) *closedDay {
-	lastSequence, closeTime := payment.PeekDayEnd(closed.summary)
-	if expired := s.findExpiredDay(); expired != nil && closed.date <= expired.date {
-		return new(newClosedDay(&payment.Day{}, nil, closed.date, closed.firstSequence, lastSequence, closeTime))
+// maxOwnDaySize exceeds each part of the encoding of a participant's day.
+const maxOwnDaySize = 256
+
+var emptyFlowsDigest = sha256.Sum256(payment.AppendFlows(nil, nil))
+
+// appendOwnDay is encodeDay for the participant member, and appends the two parts to the empty summary and flows. An expired day keeps
+// its blocks, and has no members. It allocates nothing else, because an ordered read of a few bytes runs it each time.
+func (s *state) appendOwnDay(summary, flows []byte, member int, date payment.Date, closed *closedDay) (_, _ []byte) {
+	var members [2]payment.MemberDay
+	day := payment.Day{Date: date, IsClosed: closed != nil, Members: members[:], MemberNumbers: []int{member, payment.OtherMembers}}
+	if closed == nil {
+		day.FirstSequence, day.CloseTime = s.day.firstSequence, s.closeTime.UnixNano()
+		members[0] = payment.MemberDay{Opening: s.day.members[member].Opening, Reassigned: s.day.members[member].Reassigned}
+		return day.AppendSummary(summary), flows
 	}
-	own := closed.participants.getDay(member - int(s.participants.FirstMember))
-	flows := appendFlow(nil, 0, 0, own.Internal)
-	flows = appendFlow(flows, 0, 1, own.Sent)
-	flows = appendFlow(flows, 1, 0, own.Received)
-	view := newClosedDay(newOwnView(member, own.balances), flows, closed.date, closed.firstSequence, lastSequence, closeTime)
-	return &view
+	var own participantDay
+	if expired := s.findExpiredDay(); expired != nil && closed.date <= expired.date {
+		day.Members, day.MemberNumbers = nil, nil
+	} else {
+		own = closed.participants.getDay(member - int(s.participants.FirstMember))
+	}
+	members[0] = own.balances
+	day.FirstSequence = closed.firstSequence
+	day.LastSequence, day.CloseTime = payment.PeekDayEnd(closed.summary)
+	ownFlows := make([]payment.Flow, 0, 3)
+	if date == closed.date {
+		ownFlows = appendFlow(ownFlows, 0, 0, own.Internal)
+		ownFlows = appendFlow(ownFlows, 0, 1, own.Sent)
+		ownFlows = appendFlow(ownFlows, 1, 0, own.Received)
+	} else {
+		day.FirstSequence = day.LastSequence + 1
+		carryBalances(members[:])
+	}
+	flows = payment.AppendFlows(flows, ownFlows)
+	if day.FlowsDigest = emptyFlowsDigest; len(ownFlows) > 0 {
+		day.FlowsDigest = sha256.Sum256(flows)
+	}
+	return day.AppendSummary(summary), flows
 }
 
 // appendParticipantDays appends betweenParticipants, the memberTurnover of each member that has any after its number,
@@ -189,7 +217,7 @@ func (s *state) appendParticipantDays(buffer []byte) []byte {
 		if turnover := &external.members[member]; *turnover != (memberTurnover{}) {
 			active = binary.AppendUvarint(active, uint64(member))
 			day := participantDay{memberTurnover: *turnover}
-			day.visitWords(func(word *uint64) { active = binary.AppendUvarint(active, *word) })
+			active = day.appendEncoding(active)
 		}
 	}
 	buffer = appendList(appendValue(buffer, &external.betweenParticipants), active)
