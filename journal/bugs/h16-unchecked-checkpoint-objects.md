@@ -7,9 +7,16 @@ changes to `history`, and the publisher uploads it again. The other gateways rea
 
 Reading everything in each round would be 1 TB a minute for the busiest member. Reading new objects first would never reach the old ones under that load.
 
-Cost: each gateway reads up to 128 MiB a round from the store. An alteration that keeps the size is found only within one cycle, which is about 11 days for 1 TB, and a restart begins the cycle again.
+Cost: each gateway reads up to 128 MiB a round from the store. An alteration that keeps the size is found only within one cycle, which is about 11 days for 1 TB (H2063).
 
 Test: `TestTruncatedOrAlteredObjectIsReportedAndUploadedAgain`.
+
+## Restarts (H2063)
+
+Each process began the cycle at the lowest hash, so a gateway that restarted more often than once in a cycle never read the later objects. It now begins at a random object (`TestRestartsDoNotKeepTheReadBackFromAnyObject`).
+A saved cursor was rejected: it would be one more file, and lost with the disk.
+
+The length of the cycle stays open, and `TestAlteredObjectOfALargeCheckpointIsFoundInOneRound` is expected to fail. A store's modification time or entity tag would show an overwrite, but no decay, so only more reading shortens it.
 
 ## Independent check
 

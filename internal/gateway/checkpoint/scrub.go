@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -57,6 +58,11 @@ func (p *Publisher) scrubExtents(ctx context.Context) (firstErr error) {
 	slices.SortFunc(p.scrub.extents, func(a, b recordstore.Extent) int { return compareExtentHash(a, b.Hash) })
 	p.scrub.extents = slices.CompactFunc(p.scrub.extents, func(a, b recordstore.Extent) bool { return a.Hash == b.Hash })
 	p.scrub.verifiedSize = 0
+	// A cycle can outlast the process. From a fixed start, it would then never reach the later objects.
+	if len(p.scrub.extents) > 0 && p.scrub.contentCursor == (protocol.Hash{}) {
+		p.scrub.contentCursor = p.scrub.extents[rand.IntN(len(p.scrub.extents))].Hash
+		p.scrub.sizeCursor = p.scrub.contentCursor
+	}
 	for _, check := range []func(context.Context) error{p.recheckDamagedExtents, p.checkSizes, p.checkContents} {
 		if err := check(ctx); err != nil && ctx.Err() == nil && firstErr == nil {
 			firstErr = fmt.Errorf("read the checkpoint back: %w", err)

@@ -11,11 +11,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/storage/pagefile"
 	"mirova.example/viewsync/internal/storage/recordstore"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/faultfs"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/memoryfs"
 	"mirova.example/viewsync/internal/testing/require"
 )
@@ -140,4 +142,44 @@ func TestReadBackOfASlowStoreResumesAfterTheTimeout(t *testing.T) {
 		require.ErrorIs(t, runRounds(minDownloadRate/4), context.DeadlineExceeded)
 		require.Equal(t, monitor.isDamaged(extent.Hash), false)
 	})
+}
+
+func TestRestartsDoNotKeepTheReadBackFromAnyObject(t *testing.T) {
+	const restartCount = 200
+	objects, ledger := memoryfs.New(), &memoryLedger{}
+	publisher := newPublisher(objects, ledger)
+	require.NoError(t, publisher.publishIndex(t, newTestIndex(t).addRecords(t, 1000), true))
+	require.Equal(t, len(publisher.scrub.extents) > 1, true)
+	isReadFirst := map[string]bool{}
+	for range restartCount {
+		// Each process ends at its first read of an object.
+		ctx, cancel := context.WithCancel(t.Context())
+		restarted := newPublisher(faultfs.Wrap(objects, func(operation faultfs.Operation, name string) error {
+			if operation == faultfs.Read && ctx.Err() == nil {
+				isReadFirst[name] = true
+				cancel()
+			}
+			return nil
+		}), ledger)
+		restarted.scrub.extents = publisher.scrub.extents
+		require.NoError(t, restarted.scrubExtents(ctx))
+		cancel()
+	}
+	require.Equal(t, len(isReadFirst), len(publisher.scrub.extents))
+}
+
+func TestAlteredObjectOfALargeCheckpointIsFoundInOneRound(t *testing.T) {
+	objects, ledger := memoryfs.New(), &memoryLedger{}
+	publisher := newPublisher(objects, ledger)
+	require.NoError(t, publisher.publishIndex(t, newTestIndex(t).addRecords(t, 1000), true))
+	require.NoError(t, publisher.scrubExtents(t.Context()))
+	altered := publisher.scrub.extents[0]
+	require.NoError(t, objects.EditFile(formatExtentName(altered.Hash), func(data []byte) { data[0] ^= 1 }))
+	// An object that follows in the cycle stands for the rest of a large checkpoint.
+	publisher.scrub.contentCursor = altered.Hash
+	publisher.scrub.extents = append(publisher.scrub.extents, recordstore.Extent{Extent: pagefile.Extent{Hash: protocol.Hash(slices.Repeat([]byte{0xff}, len(altered.Hash))), Size: scrubbedByteCount}})
+	require.NoError(t, publisher.scrubExtents(t.Context()))
+	knownbug.ExpectFailure(t, "H2063", func(t testing.TB) { require.Equal(t, publisher.isDamaged(altered.Hash), true) })
+	require.NoError(t, publisher.scrubExtents(t.Context()))
+	require.Equal(t, publisher.isDamaged(altered.Hash), true)
 }
