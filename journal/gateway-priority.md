@@ -56,7 +56,7 @@ The table has smaller runs of `BenchmarkRecoveryFromAnOutage`, with TLS, an outa
 | The same, and at most 500 surplus connections a second | 4 s | 10 s |
 | **The same with 1,500** | 4 s | 2 to 3 s |
 
-The last column needs a handshake for half of its payments, and only a higher limit helps it. With 500, a pool of 15,000 at 6,000 a second recovered in 3 s in place of 10.
+The last column needs a handshake for half of its payments, and only a higher limit helps it (H2040; `TestSurplusHandshakesKeepUpWithThreeThousandPaymentsASecond` is expected to fail). With 500, a pool of 15,000 at 6,000 a second recovered in 3 s in place of 10.
 
 ## The start after an outage
 

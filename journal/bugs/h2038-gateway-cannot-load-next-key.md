@@ -9,3 +9,7 @@ Known from the review of key commands. It is only partly fixed.
 **Test.** `TestGatewayReportsANextKeyThatItCannotLoad`.
 
 **Open.** The command still does not ask the gateway, so an operator who ignores the problem, or rotates without `--prepare`, gets the pause.
+`TestRotationIsRefusedWhileASeparateGatewayCannotLoadTheNextKey` is expected to fail.
+
+A second review, on paper, found no way to ask every gateway. The directory has only its own gateway's address, the ledger only the paying one's, and nothing lists the standbys.
+A new endpoint would therefore cover some of them, and a success would look like a check of all.

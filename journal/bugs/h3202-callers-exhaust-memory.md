@@ -62,6 +62,7 @@ A further check showed that the exemption let one address keep the listener full
 All 160 are answered with 512 addresses. Simultaneous connections of one honest caller wait for each other in the same way.
 
 Cost: a flood delays a new connection with over 4 KiB before its token by up to about 8 s. One that needs over 1 s for that input, or sends over 24 KiB before its token, can still be closed during a flood.
+`TestFloodFromManyAddressesDoesNotDisplaceASlowCaller` is expected to fail: before its token, nothing tells such a caller from the flood.
 
 Tests: `TestAddressesWithOneEntryEachDoNotDisplaceACallerWithSeveral`, `TestAddressWithMostOfAnInputPoolDisplacesOnlyItself` and `TestFullListenerDoesNotEvictAConnectionRightAfterItsWait`.
 

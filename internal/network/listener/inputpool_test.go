@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -85,4 +86,18 @@ func TestWaitExemptsNoAddressWithSeveralConnectionsAndNoCredential(t *testing.T)
 	connection.entry.host.wasProtected = true
 	connection.entry.addedAt = time.Now().Add(-2 * authenticationTimeout)
 	require.Equal(t, f.listener.approveEviction(connection.entry), false)
+}
+
+func TestFloodFromManyAddressesDoesNotDisplaceASlowCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 8
+		pool := newInputPool(func() int { return limit }, inputGracePeriod)
+		slow := fillInputPool(t, pool, &fakeConnection{host: 100})[0]
+		for host := range byte(limit - 1) {
+			fillInputPool(t, pool, &fakeConnection{host: host})
+		}
+		require.Equal(t, slow.isRemoved, false)
+		fillInputPool(t, pool, &fakeConnection{host: limit})
+		knownbug.ExpectFailure(t, "H3202", func(t testing.TB) { require.Equal(t, slow.isRemoved, false) })
+	})
 }
