@@ -6,6 +6,7 @@ import (
 
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -18,6 +19,8 @@ type transit struct {
 	// timelyAt is the last tick at which the batches of committed blocks were arriving in time.
 	timelyAt         time.Duration
 	isLate, isPaused bool
+	// deliveredAt holds, by origin, the AddedAt of the newest committed block for which a push of that origin has arrived.
+	deliveredAt []time.Duration
 }
 
 func newTransit(config Config) transit {
@@ -41,6 +44,33 @@ func (t *transit) isDeliveryLate() bool {
 	return false
 }
 
+// recordDeliveries updates deliveredAt from the blocks that wait for earlier ones.
+func (t *transit) recordDeliveries() {
+	t.deliveredAt = peers.ExtendList(t.deliveredAt, t.Peers.Committee())
+	decided := t.Chain.GetDecidedID().Sequence
+	for sequence := decided; sequence > t.Chain.Tip().Sequence && decided-sequence < 4*chain.Window; sequence-- {
+		entry := t.Chain.GetDecidedEntry(sequence)
+		if entry == nil || entry.ProposedAt == 0 || entry.IsRequested {
+			continue
+		}
+		for _, batch := range entry.Batches {
+			if batch != nil && int(batch.Origin) < len(t.deliveredAt) {
+				t.deliveredAt[batch.Origin] = max(t.deliveredAt[batch.Origin], entry.AddedAt)
+			}
+		}
+	}
+}
+
+// isOvertaken reports whether origin's pushes for blocks well after entry have arrived. Its missing batch is then in no
+// queue: it was sent during a pause or lost with a connection. A smaller lead may be that over a relay.
+func (t *transit) isOvertaken(entry *chain.Entry, origin protocol.MemberID) bool {
+	if int(origin) >= len(t.deliveredAt) {
+		return false
+	}
+	timing, lead := t.Peers.Timing(), t.deliveredAt[origin]-entry.AddedAt
+	return lead > timing.StatusInterval()+timing.Distance()+timing.GetQueueAllowance(t.Runtime.Now()-entry.AddedAt)
+}
+
 // getDeliveryWait makes no allowance for a link that a replay fills. The pushes would pile up at a busy origin, and be
 // fetched again when the replay reaches them.
 func (t *transit) getDeliveryWait(entry *chain.Entry) time.Duration {
@@ -55,6 +85,7 @@ func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip()
 // tick pauses the pushes once delivery has been late for a timeout. Pushes and fetches then compete for the link,
 // and would deliver each batch twice. A transfer needs the pushes, or it would end as far behind as it took.
 func (t *transit) tick() {
+	t.recordDeliveries()
 	if t.isLate = t.isDeliveryLate(); !t.isLate || t.isTransferring() {
 		t.timelyAt = t.Runtime.Now()
 	}
@@ -75,7 +106,8 @@ func (t *transit) shouldWait(entry *chain.Entry) bool {
 	ordering, timing, missingSize, isExpected := t.GetOrdering(), t.Peers.Timing(), 0, true
 	for index := range entry.Batches {
 		if ref := &entry.Block.Batches[index]; !t.Chain.HasBatch(entry, index) {
-			missing, missingSize, isExpected = append(missing, ref), missingSize+int(ref.Size), isExpected && ordering.MayArrive(ref)
+			missing, missingSize = append(missing, ref), missingSize+int(ref.Size)
+			isExpected = isExpected && ordering.MayArrive(ref) && !t.isOvertaken(entry, ref.Origin)
 		}
 	}
 	if t.isTransferring() {
