@@ -69,6 +69,13 @@ func (c *Connection) GetTCPState() TCPState { return GetTCPState(c.tcp) }
 // GetBBRError returns why the connection does not send with BBR, or nil if it does.
 func (c *Connection) GetBBRError() error { return c.bbrError }
 
+// RestartBBR makes BBR double its rate in each round trip again, until that gains nothing. It reports whether the
+// connection sends with BBR and had left that phase.
+func (c *Connection) RestartBBR() bool { return c.bbrError == nil && restartBBR(c.tcp) }
+
+// GrowReceiveBuffer lets the remote end send size bytes beyond a lost packet.
+func (c *Connection) GrowReceiveBuffer(size int) { growReceiveBuffer(c.tcp, size) }
+
 // RemoteAddress returns the IP address and port of the remote end.
 func (c *Connection) RemoteAddress() string { return c.tcp.RemoteAddr().String() }
 

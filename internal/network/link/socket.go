@@ -31,10 +31,15 @@ type socket struct {
 	receivedSize atomic.Uint64
 	reception    receptionMeter
 	pacing       pacing
+	mirror       atomic.Pointer[Mirror]
+	// tcpReadSize belongs to the reader. It trails receivedSize while the Mirror is ahead.
+	tcpReadSize uint64
 
 	// State of the one flusher: the buffer that it has taken, and the part that is not written yet.
 	taken  *[]byte
 	unsent []byte
+	// writtenSize is the offset of unsent in the stream.
+	writtenSize uint64
 
 	mutex      sync.Mutex
 	isBuffered bool
@@ -52,7 +57,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	s.reception.beginRead()
-	size, err := s.stream.read(buffer)
+	size, err := s.readStream(buffer)
 	s.reception.endRead(buffer[:size])
 	if s.receivedSize.Add(uint64(size)) > maxHandshakeSize && !s.isBuffered {
 		return 0, errHandshakeTooLarge
@@ -62,7 +67,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isBuffered {
-		return s.Conn.Write(data)
+		size, err := s.Conn.Write(data)
+		s.recordOutput(data[:size])
+		return size, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -85,6 +92,7 @@ func (s *socket) flush(shouldBlock bool) error {
 			if err != nil {
 				return err
 			}
+			s.recordOutput(s.unsent[:size])
 			s.unsent = s.unsent[size:]
 		}
 		*s.taken = (*s.taken)[:0]

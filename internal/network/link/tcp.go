@@ -17,6 +17,8 @@ type TCPState struct {
 	SentSegmentCount, RetransmittedSegmentCount uint32
 	// DeliveredSegmentCount counts acknowledged segments, and wraps around.
 	DeliveredSegmentCount, InFlightSegmentCount uint32
+	// UnsentSize is the number of bytes that the kernel has accepted and not yet sent.
+	UnsentSize int
 }
 
 // GetRoundTripSince returns the round trip of what was acknowledged after previous, if anything was. For one segment

@@ -12,6 +12,9 @@ import (
 // queue, from which stale frames can still be dropped.
 const maxUnsentSize = 128 << 10
 
+// minStartupGain is a pacing gain, in 256ths, that BBR exceeds only in its startup phase.
+const minStartupGain = 2 * 256
+
 // GetTCPState returns the state of tcp, which is zero once it is closed.
 func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 	inspectSocket(tcp, func(descriptor int) {
@@ -20,7 +23,7 @@ func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
 				TimeoutCount: int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
 				SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
-				DeliveredSegmentCount: info.Delivered, InFlightSegmentCount: info.Unacked,
+				DeliveredSegmentCount: info.Delivered, InFlightSegmentCount: info.Unacked, UnsentSize: int(info.Notsent_bytes),
 			}
 		}
 	})
@@ -41,6 +44,27 @@ func selectBBR(tcp *net.TCPConn) (err error) {
 		err = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 	})
 	return os.NewSyscallError("setsockopt TCP_CONGESTION", err)
+}
+
+// restartBBR reports whether BBR had ended its startup phase on tcp, and has been reset to it. The kernel resets an
+// algorithm only when it replaces another, and every process may select Reno.
+func restartBBR(tcp *net.TCPConn) (isRestarted bool) {
+	inspectSocket(tcp, func(descriptor int) {
+		info, err := unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		isRestarted = err == nil && info.Pacing_gain > 0 && info.Pacing_gain < minStartupGain &&
+			unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") == nil
+	})
+	return isRestarted && selectBBR(tcp) == nil
+}
+
+// growReceiveBuffer has the effect of SO_RCVBUF, which would end the kernel's own growth of the buffer, and is capped at
+// 208 KiB by default. The kernel makes room for a low-water mark, and keeps that room.
+func growReceiveBuffer(tcp *net.TCPConn, size int) {
+	inspectSocket(tcp, func(descriptor int) {
+		for _, mark := range []int{size, 1} {
+			_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, mark) // The connection works without it.
+		}
+	})
 }
 
 func enableQuickAcknowledgments(tcp *net.TCPConn) {

@@ -1,12 +1,14 @@
 package link
 
 import (
+	"io"
 	"net"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -50,4 +52,40 @@ func TestBothEndsReplaceALossBasedCongestionControlWithBBR(t *testing.T) {
 			require.Equal(t, actual, expected)
 		})
 	}
+}
+
+func TestRestartReturnsBBRToItsStartup(t *testing.T) {
+	client, server := connectPair(t, 1<<20)
+	if err := client.GetBBRError(); err != nil {
+		t.Skip(err)
+	}
+	require.Equal(t, client.RestartBBR(), false)
+	// BBR ends its startup once a busy connection has gained nothing in three round trips.
+	go func() { _, _ = io.Copy(io.Discard, server.tcp) }()
+	data := make([]byte, 1<<20)
+	require.WaitUntil(t, time.Minute, "BBR restarts", func() bool {
+		_, err := client.tcp.Write(data)
+		require.NoError(t, err)
+		return client.RestartBBR()
+	})
+	inspectSocket(client.tcp, func(descriptor int) {
+		algorithm, err := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+		require.NoError(t, err)
+		require.Equal(t, algorithm, "bbr")
+	})
+}
+
+func TestGrownReceiveBufferDelaysNoSmallFrame(t *testing.T) {
+	const size = 1 << 20
+	client, server := connectPair(t, size)
+	server.GrowReceiveBuffer(size)
+	inspectSocket(server.tcp, func(descriptor int) {
+		actual, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		require.NoError(t, err)
+		require.Equal(t, actual >= size, true)
+	})
+	time.AfterFunc(10*time.Millisecond, func() { client.Send([]byte{1}) })
+	payload, err := server.ReadFrame(size)
+	require.NoError(t, err)
+	require.Equal(t, len(payload), 1)
 }

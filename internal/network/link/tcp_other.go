@@ -14,6 +14,10 @@ func limitUnsentSize(*net.TCPConn) {}
 
 func selectBBR(*net.TCPConn) error { return errors.ErrUnsupported }
 
+func restartBBR(*net.TCPConn) bool { return false }
+
+func growReceiveBuffer(*net.TCPConn, int) {}
+
 func enableQuickAcknowledgments(*net.TCPConn) {}
 
 func isReset(*net.TCPConn) bool { return false }

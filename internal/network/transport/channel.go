@@ -47,6 +47,7 @@ type session struct {
 	isTransferring atomic.Bool
 	isTestingPath  atomic.Bool
 	liveness       liveness
+	lossRepair     lossRepair
 	// sampledState is the state at which the bulkPacer last measured the round trip.
 	sampledState link.TCPState
 }

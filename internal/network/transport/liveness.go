@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/protocol"
 )
 
 // liveness is the state of checkLiveness for one session. It counts ticks instead of time, so that a
@@ -35,6 +36,10 @@ func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 		s.measureTransfer(state)
 		p.loss.AddSegments(&s.liveness.segments, state)
 		p.transport.bbrMonitor.recordLoss(now, p.id, p.loss.GetRate(), s.GetBBRError())
+		if c.class == protocol.ClassControl {
+			p.path.update(p.loss.GetRate(), state)
+		}
+		c.repairLoss(s, state)
 		c.checkSilence(s, state)
 		if isInLongBackoff(p.transport.tickInterval, state) {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })

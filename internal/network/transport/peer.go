@@ -31,6 +31,7 @@ type peer struct {
 	isDialed                    bool
 	channels                    [protocol.ClassCount]*channel
 	loss                        LossMeter
+	path                        pathMonitor
 	failures                    dial.FailureLog
 	warnings, sharedKeyWarnings rate.Sometimes
 	isExchangingProofs          atomic.Bool

@@ -18,6 +18,7 @@ import (
 
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/network/listener"
+	"mirova.example/viewsync/internal/network/mirror"
 	"mirova.example/viewsync/internal/protocol"
 )
 
@@ -64,6 +65,8 @@ type Transport struct {
 	bulkPacer  *bulkPacer
 	shares     handlingShares
 	bbrMonitor bbrMonitor
+	// mirrorBudget is shared by the mirrors of all sessions.
+	mirrorBudget mirror.Budget
 }
 
 // New returns a Transport in the genesis epoch that has no connection until Run.

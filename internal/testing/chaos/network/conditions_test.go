@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"testing"
 	"time"
 
@@ -16,27 +15,8 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// enterNamespace reports whether the test runs in a namespace. If not, it has run the test again in one.
-func enterNamespace(t *testing.T) bool {
-	if IsInNamespace() {
-		require.NoError(t, EnableLoopback(t.Context()))
-		return true
-	}
-	if _, err := exec.LookPath("nft"); err != nil {
-		t.Skip(err)
-	}
-	exitCode, err := RunInNamespace(t.Context(), []string{"-test.run=^" + t.Name() + "$"})
-	if errors.Is(err, os.ErrPermission) {
-		t.Skip(err)
-	}
-	if exitCode != 0 || err != nil {
-		t.Fatalf("the test in the namespace ended with exit code %d, error %v", exitCode, err)
-	}
-	return false
-}
-
 func TestCapLimitsItsDirectionsOfOneReplica(t *testing.T) {
-	if !enterNamespace(t) {
+	if !EnterTestNamespace(t) {
 		return
 	}
 	const port, minCappedTimePerByte = 1000, 900 * time.Nanosecond
@@ -88,7 +68,7 @@ func TestCapLimitsItsDirectionsOfOneReplica(t *testing.T) {
 }
 
 func TestSharedUplinkLimitsTheSumOfItsReplicas(t *testing.T) {
-	if !enterNamespace(t) {
+	if !EnterTestNamespace(t) {
 		return
 	}
 	const port, senderCount, transferSize, minElapsed = 1000, 3, 300_000, 800 * time.Millisecond
@@ -120,7 +100,7 @@ func TestSharedUplinkLimitsTheSumOfItsReplicas(t *testing.T) {
 }
 
 func TestLossDropsItsShareOfOneReplicasPackets(t *testing.T) {
-	if !enterNamespace(t) {
+	if !EnterTestNamespace(t) {
 		return
 	}
 	const port, packetCount = 1000, 200
@@ -147,7 +127,7 @@ func TestLossDropsItsShareOfOneReplicasPackets(t *testing.T) {
 }
 
 func TestRoundTripDelaysOneReplicaInOrderAndKeepsItsCap(t *testing.T) {
-	if !enterNamespace(t) {
+	if !EnterTestNamespace(t) {
 		return
 	}
 	const port, roundTrip = 1000, 400 * time.Millisecond
@@ -197,7 +177,7 @@ func TestRoundTripDelaysOneReplicaInOrderAndKeepsItsCap(t *testing.T) {
 }
 
 func TestSilentFirstNameServerDelaysTheStandardResolver(t *testing.T) {
-	if !enterNamespace(t) {
+	if !EnterTestNamespace(t) {
 		return
 	}
 	servers, err := StartNameServers(t.TempDir())

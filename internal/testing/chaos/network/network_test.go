@@ -16,7 +16,7 @@ func TestProxyCutsOneDirection(t *testing.T) {
 }
 
 func TestFirewallCutsOneDirection(t *testing.T) {
-	if enterNamespace(t) {
+	if EnterTestNamespace(t) {
 		checkOneWayCuts(t, func(ports []uint16) (Network, error) { return NewFirewall(t.Context(), ports) })
 	}
 }
