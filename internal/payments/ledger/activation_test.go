@@ -9,7 +9,7 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// One core with 2 million accounts stands for eight with 16 million.
+// One core with 2 million accounts stands for eight with 16 million. No window has summarized any of them.
 func TestActivationOfVersion5PausesExecutionForAtMost50Milliseconds(t *testing.T) {
 	const accountCount, maxPause = 2_000_000, 50 * time.Millisecond
 	loaded := newExecutorLedger(accountCount)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"math/bits"
 	"runtime"
 	"sync/atomic"
@@ -15,7 +16,7 @@ type accountSummary struct {
 	groups []accountGroup
 	// unnormalized lists the accounts whose ID is another spelling of an IBAN, in no order.
 	unnormalized []int
-	// firstOtherAccount is the first account that is in no group, or accountCount.
+	// firstOtherAccount is the first account that is in no group, or math.MaxInt.
 	firstOtherAccount int
 }
 
@@ -31,31 +32,46 @@ type groupKey struct {
 	owner int
 }
 
-// summarizeAccounts reads the records on all cores, unless no account has been added since its last call.
-func (t *table) summarizeAccounts() *accountSummary {
-	if t.summary != nil && t.summary.accountCount == t.accountCount {
-		return t.summary
+// getSummaryBuilder returns the summary of the first accounts. An account is never removed, and its record never changes.
+func (t *table) getSummaryBuilder() *summaryBuilder {
+	if t.summary == nil {
+		t.summary = newSummaryBuilder()
 	}
-	pageCount := countPages(t.accountCount, recordsPerPage)
-	parts := make([]summaryBuilder, min(pageCount, runtime.GOMAXPROCS(0)))
-	var nextPage atomic.Int64
+	return t.summary
+}
+
+// advanceSummary summarizes the next accounts within scanCostPerWindow, so that the activation of versionAcceptance finds few left.
+func (t *table) advanceSummary() {
+	summary := t.getSummaryBuilder()
+	for cost := 0; cost < scanCostPerWindow && summary.accountCount < t.accountCount; summary.accountCount++ {
+		cost += summary.addAccount(summary.accountCount, t.records.getRecord(summary.accountCount))
+	}
+}
+
+// summarizeAccounts reads the records that are not summarized yet, on all cores.
+func (t *table) summarizeAccounts() *accountSummary {
+	summary := t.getSummaryBuilder()
+	chunkCount := countPages(t.accountCount-summary.accountCount, recordsPerPage)
+	parts := make([]*summaryBuilder, min(chunkCount, runtime.GOMAXPROCS(0)))
+	var nextChunk atomic.Int64
 	_ = runTasks(len(parts), func(index int) error {
-		part := summaryBuilder{accountSummary: accountSummary{firstOtherAccount: t.accountCount}, groupIndexes: map[groupKey]uint32{}}
-		for page := int(nextPage.Add(1)) - 1; page < pageCount; page = int(nextPage.Add(1)) - 1 {
-			for offset := range countPageAccounts(t.accountCount, recordsPerPage, page) {
-				part.addAccount(page*recordsPerPage+offset, (*record)(t.records[page][offset*recordSize:]))
+		part := newSummaryBuilder()
+		for chunk := int(nextChunk.Add(1)) - 1; chunk < chunkCount; chunk = int(nextChunk.Add(1)) - 1 {
+			first := summary.accountCount + chunk*recordsPerPage
+			for account := first; account < min(first+recordsPerPage, t.accountCount); account++ {
+				part.addAccount(account, t.records.getRecord(account))
 			}
 		}
 		parts[index] = part
 		return nil
 	})
-	t.summary = &accountSummary{accountCount: t.accountCount, firstOtherAccount: t.accountCount}
-	for index := range parts {
-		t.summary.groups = append(t.summary.groups, parts[index].groups...)
-		t.summary.unnormalized = append(t.summary.unnormalized, parts[index].unnormalized...)
-		t.summary.firstOtherAccount = min(t.summary.firstOtherAccount, parts[index].firstOtherAccount)
+	summary.accountCount = t.accountCount
+	for _, part := range parts {
+		summary.groups = append(summary.groups, part.groups...)
+		summary.unnormalized = append(summary.unnormalized, part.unnormalized...)
+		summary.firstOtherAccount = min(summary.firstOtherAccount, part.firstOtherAccount)
 	}
-	return t.summary
+	return &summary.accountSummary
 }
 
 // summaryBuilder summarizes accounts in ascending order.
@@ -66,15 +82,21 @@ type summaryBuilder struct {
 	cachedIndexes [1 << 13]uint32
 }
 
-func (b *summaryBuilder) addAccount(account int, r *record) {
-	id := r.getText()
+func newSummaryBuilder() *summaryBuilder {
+	return &summaryBuilder{accountSummary: accountSummary{firstOtherAccount: math.MaxInt}, groupIndexes: map[groupKey]uint32{}}
+}
+
+// addAccount returns its cost, in the unit of scanCostPerWindow.
+func (b *summaryBuilder) addAccount(account int, r *record) (cost int) {
+	id, cost := r.getText(), 1
 	if !payment.IsValidIBAN(id) {
+		cost = otherIDScanCost
 		if id = payment.NormalizeAccountID(id); id != r.getText() {
 			b.unnormalized = append(b.unnormalized, account)
 		}
 		if !payment.IsValidIBAN(id) {
 			b.firstOtherAccount = min(b.firstOtherAccount, account)
-			return
+			return cost
 		}
 	}
 	key := groupKey{payment.GetBankCodeKey(id), r.getOwner()}
@@ -89,4 +111,5 @@ func (b *summaryBuilder) addAccount(account int, r *record) {
 		*cached = index
 	}
 	b.groups[*cached].accountCount++
+	return cost
 }

@@ -116,3 +116,27 @@ func TestQueryForIBANLikeAccountsScansABoundedPart(t *testing.T) {
 	require.NoError(t, err)
 	require.DeepEqual(t, response, payment.EncodeIBANLikeAccounts([]payment.AccountDigest{payment.NewAccountDigest(ibanLikeID)}))
 }
+
+// Replicas have executed different numbers of windows since their starts, and must find the same bank codes.
+func TestWindowsSummarizeTheAccountsBeforeTheActivationOfVersion5(t *testing.T) {
+	accounts := newMixedTable(1, 20)
+	source := directorySource{firstOpenedAccount: recordsPerPage}
+	source.addMembers(4)
+	source.members[1].Owner = 0
+	activate := func(windowCount int) (summarizedCount int, encoding []byte) {
+		ledger := &Ledger{table: *accounts, state: &state{version: versionAcceptance - 1, directory: &directory{directorySource: source}}}
+		for range windowCount {
+			ledger.startWindow(nil)()
+		}
+		summarizedCount = ledger.table.getSummaryBuilder().accountCount
+		ledger.state.raiseVersion(versionAcceptance, &ledger.table)
+		return summarizedCount, ledger.state.bankCodes.appendEncoding(nil)
+	}
+	_, expected := activate(0)
+	for _, windowCount := range []int{1, 3, accounts.accountCount * otherIDScanCost / scanCostPerWindow} {
+		summarizedCount, encoding := activate(windowCount)
+		require.Equal(t, summarizedCount >= min(windowCount*scanCostPerWindow/otherIDScanCost, accounts.accountCount), true)
+		require.Equal(t, summarizedCount <= windowCount*scanCostPerWindow, true)
+		require.Equal(t, slices.Equal(encoding, expected), true)
+	}
+}

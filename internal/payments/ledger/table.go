@@ -22,7 +22,7 @@ type table struct {
 	growth     *indexGrowth
 	keyIndexer keyIndexer
 	// summary is the cache of summarizeAccounts.
-	summary *accountSummary
+	summary *summaryBuilder
 	// sequence is the block that is being executed.
 	sequence uint64
 }

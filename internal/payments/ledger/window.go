@@ -58,6 +58,9 @@ func (ledger *Ledger) startWindow(requests []*application.Request) (finish func(
 	if s := ledger.state; s != nil {
 		t := &ledger.table
 		t.advanceGrowth(accountsPerWindow)
+		if s.version < versionAcceptance {
+			t.advanceSummary()
+		}
 		if s.bankCodes.mappedCount > 0 {
 			s.ibanLikeAccounts.advanceScan(t)
 		}
