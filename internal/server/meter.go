@@ -1,6 +1,7 @@
 package server
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -9,12 +10,17 @@ import (
 
 // A step that takes longer than maxImmediateCharge has probably waited for a core. Its excess is added to the same peer's
 // later steps, at most deferredChargeFactor times their own time to each. What exceeds maxDeferredCharge is charged at once.
+// No step counts for more than maxStepTime, which is also the transport's limit for a frame, so it takes a series of long steps to get there.
 // See journal/bugs/r1304-saturated-cores.md.
 const (
 	maxImmediateCharge   = 4 * time.Millisecond
 	deferredChargeFactor = 7
 	maxDeferredCharge    = 200 * time.Millisecond
+	maxStepTime          = 40 * time.Millisecond
 )
+
+// startCoreCount is read once, because runtime.GOMAXPROCS takes a global lock.
+var startCoreCount = runtime.GOMAXPROCS(0)
 
 // stepMeter sums elapsed times, and spreads long ones over the later steps. One stall of the process would otherwise
 // exceed the burst of the share of whichever peer it hits.
@@ -23,11 +29,13 @@ type stepMeter struct {
 	dueCharge, deferredCharge time.Duration
 }
 
-func (m *stepMeter) addStep(elapsed time.Duration) {
+// addStep takes a step of which coreCount can run at once. The limits on its time and on the deferred charge grow by that factor.
+func (m *stepMeter) addStep(elapsed time.Duration, coreCount int) {
+	elapsed = min(elapsed, maxStepTime*time.Duration(coreCount))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	total := m.deferredCharge + elapsed
-	charge := max(min(total, (1+deferredChargeFactor)*elapsed, maxImmediateCharge), total-maxDeferredCharge)
+	charge := max(min(total, (1+deferredChargeFactor)*elapsed, maxImmediateCharge), total-maxDeferredCharge*time.Duration(coreCount))
 	m.dueCharge, m.deferredCharge = m.dueCharge+charge, total-charge
 }
 
@@ -46,7 +54,7 @@ type workMeter struct {
 
 func (m *workMeter) addLoopTime(duration time.Duration) {
 	if m != nil {
-		m.loopSteps.addStep(duration)
+		m.loopSteps.addStep(duration, 1)
 	}
 }
 
@@ -58,7 +66,7 @@ func (m *workMeter) runWork(work func()) {
 	}
 	start := time.Since(processStartTime)
 	work()
-	m.concurrentSteps.addStep(time.Since(processStartTime) - start)
+	m.concurrentSteps.addStep(time.Since(processStartTime)-start, startCoreCount)
 }
 
 // takeWork returns what has become due since the last call.
