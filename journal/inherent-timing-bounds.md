@@ -20,6 +20,7 @@ exceed any fixed bound.
 
 **What is not inherent** is the factor. Smaller groups of writes, or a rule on the bytes that commit past a pending batch, would shorten the wait; [R271](bugs/r271-saturated-disks.md) measured
 3.9 s and 8.6 s with the latter. It was not kept, because a correct leader near the peak has more than its limit in flight. Such disks have less than twice the rate of the standard load.
+[A later rule](bugs/r271-saturated-disks.md#the-rule-on-omitted-lanes) reaches 3.6 s and 8.7 s.
 
 **Test.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks`.
 

@@ -21,7 +21,22 @@ With the rule that a congested replica neither makes nor serves urgent fetches, 
 
 **Wrong guess.** The limit on a response was taken for the cause of the first case, whose batches have 1 KB.
 
-**Cost.** A faulty leader can fetch 8 MiB more from each peer. A congested leader still fetches as slowly as before.
+**Cost.** A faulty leader can fetch 8 MiB more from each peer.
 
 **Tests.** `TestCorrectLeaderKeepsItsViewUnderLoadBesideVotersThatWithholdBatches`, and `TestLeaderFetchesAWithheldLaneWithinItsDeadline`, whose four cases all failed without the fix.
 The two seeds prove nothing about it: they are other executions since de7f2bef, and passed before the fix too.
+
+## After a congestion
+
+A replica stays congested for 10 s after one of its batches was late. One stall of all batches thus turned the fix off, and a withheld burst of 2.8 MB had the correct leader suspected.
+Copies do harm only on a full link, so congestion now prevents urgent fetches only within 2 s of one.
+
+| No urgent fetches while | View changes in the 32 two-minute splits, of at most 192 |
+|---|---|
+| Congested within 10 s, as before | 144 |
+| Congested within 0.5 s | 192 |
+| Congested, and the link was full within 0.5 s | 172 |
+| The same, or its queue allowance of the last 10 s reaches 2 s | 151 |
+| **Congested, and the link was full within 2 s** (chosen) | 139 |
+
+**Still open** for those 2 s. `TestLeaderFetchesAWithheldLaneWithinItsDeadlineAfterACongestion` has two cases that failed before, and an expected failure for the rest.

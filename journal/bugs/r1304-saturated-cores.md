@@ -67,3 +67,39 @@ Three runs each of e12f95f6, alternating with v0.4.0:
 | `links-all-120-mbit`, which fails by one view change | 2 pass | 1 passes |
 
 So the seconds of waiting under the fetch flood came from the saturated cores, but that flood does cost this version more. Without a fault, the p99 of these direct requests is 20 to 22 ms, against 14 to 16.
+
+## Long stalls, and leaders that hand over in turn
+
+**A stall of over 200 ms** exceeded the deferred charge, and the transport counted up to 40 ms of the rest at once. A step now counts as at most those 40 ms, so it takes six stalls in short succession to reach that point.
+`TestLongStallsAreNotChargedAtOnce` fails without that.
+
+**The view changes** were traced with 31 replicas on three cores of a busy host, for 25 s each at 10,000 and 20,000 payments a second. Each row is one run before these fixes.
+
+| Build | View changes | Cause |
+|---|---|---|
+| Unchanged | 1 | The deadline |
+| With a log line for each batch | 5 | Four leaders handed over by themselves |
+| The same, and no handover for a degradation | 1 | The score and the deadline. The leader left correct origins unread for 14 s in total, and got batches up to 1.2 s late |
+| The same, and no shares of handling time | 2 | The deadline. Blocks took up to 1.5 s from their proposal to their commit |
+
+So the shares are not the cause: a leader with a tenth of a core is really slow. Its log writes waited 200 to 500 ms for a core, against 6 to 60 ms at the others, so it counted as degraded and handed over, as did each successor.
+It did so in extended views too, so the backoff could never give a stable view. The leader of an extended view now keeps it if its degradation began in that view, unless a write takes 1 s.
+
+| 13 equal simulated machines with 50% steal time: time for a message; longest stall | View after 90 s, before | With no such handover in extended views |
+|---|---|---|
+| 0.25 ms; 10 ms | 37 | 20 |
+| 0.35 ms; 10 ms | 40 | 25 |
+| 0.35 ms; 60 ms | 27 | 20 |
+| 0.5 ms; 10 ms | 34 | 25 |
+| 0.5 ms; 60 ms | 37 | 20 |
+
+That did not help 31 real replicas, which had 4 view changes in one run: their first extension takes 11 failed views. A leader therefore also keeps its view for 5 minutes after its predecessor has suspected its own.
+In alternating runs, that build had 2 and 1 view changes, and the unchanged one 4 and 4. The latencies showed no difference beyond their noise.
+
+**Cost.** A leader whose disk becomes slow within those 5 minutes, also after a rolling restart, stays unless a write takes 1 s or its followers suspect it.
+
+**Tests.** `TestLeaderOfAnExtendedViewHandsOverOnlyForADegradationThatLeadingCannotExplain` and `TestSuccessorOfADegradedLeaderKeepsItsViewForFiveMinutes` fail without the rule.
+
+**Still open.** A leader that needs over 0.75 s for a commit is replaced until the backoff gives one more time. Followers cannot tell it from a faulty one. `TestCorrectLeaderKeepsItsViewOnEquallySaturatedCores` is an expected failure.
+
+**`sync-storm`** on the same three cores stayed in view 1 at its start, in one run, and changed one view in the storm. Its ten Byzantine replicas suspect every view, so one correct follower's deadline ends a view.

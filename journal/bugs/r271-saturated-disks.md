@@ -1,6 +1,6 @@
 # R271: a censor that saturates the disks slows its own deadline
 
-**Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator.
+Partly fixed, by [a rule on omitted lanes](#the-rule-on-omitted-lanes). **Found by** a review of the [timing model](../timing-model.md), and reproduced in the simulator.
 
 **How it showed.** The leader of four replicas censors one lane and floods its own. A payment waits 0.93 s with disks of 125 MB/s, 1.35 s at 30 MB/s and 6.8 s at 10 MB/s.
 
@@ -19,13 +19,24 @@ have to limit that queue by their disks' rates, which was not built.
 
 Counting only the sync time of a small write was not tried: a correct leader gives a flood its turns, and causes the same writes.
 
-**Test.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks`, an expected failure.
-
-**Still open.** The test also requires [a longer bound](../inherent-timing-bounds.md#slow-disks-r271), but the excess is [not shown to be inherent](../timing-review.md#proposed-bounds).
-
 ## What a rule for suspicion could gain
 
-The test now waits 12.8 s at 8 MB/s and 25.9 s at 3 MB/s, both before and after the fixes of R1201 and R1204. In an experiment, the followers suspected the censor 0.85 s after the submission, without any
+The test waited 12.8 s at 8 MB/s and 25.9 s at 3 MB/s, both before and after the fixes of R1201 and R1204. In an experiment, the followers suspected the censor 0.85 s after the submission, without any
 evidence. The waits were then 2.28 and 4.79 s, against the bound of 4.83 s. So a rule on omitted lanes could meet the bound at 8 MB/s, and has almost no time to gather evidence at 3 MB/s.
 
-That rule was not built. It would time a leader without the allowance for slow writes, which also protects a correct leader on saturated machines, so it needs runs at the peak on real processes.
+## The rule on omitted lanes
+
+A proposal needs no log write, and a correct leader serves the lanes in turns. A follower therefore suspects a leader that serves one lane for more than a round, and omits another that had had a pending commit for 1.5 T before that round.
+That time leaves out the allowance for writes, and keeps those for round trips and full links. The removed rule counted committed bytes, which a correct leader has in flight. This one counts only proposals that arrive after the deadline.
+With fast disks the ordinary deadline comes first. No message changed.
+
+| Wait of a payment, one seed | 8 MB/s | 3 MB/s |
+|---|---|---|
+| The censor, before | 12.8 s | 25.9 s |
+| The censor, now | 3.6 s | 8.7 s |
+| A leader that saturates the disks and stops proposing 0.6 s after the submission | 3.3 s | 6.3 s |
+| A correct leader beside two floods, the longest wait | 2.6 s | 6.9 s |
+
+**Still open.** At 3 MB/s, which is less than the standard load needs, even a correct leader exceeds the bound. By calculation, a faulty leader that ignores its limit on the weight in flight can still queue 64 MiB of writes before a view change.
+
+**Tests.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks` has the ordinary bound at 8 MB/s, and an expected failure at 3 MB/s. `TestCorrectLeaderOmitsNoLaneBesideFloodsThatSaturateTheDisks` holds the other side.

@@ -20,7 +20,8 @@ const (
 	// writes of peers.MaxWriteDelay, which may pass before a basis has its certificate.
 	slowRecentTimeouts = 16
 	// wallClockTimeouts is the age, in base timeouts, up to which wall clocks validate a time whose basis has expired.
-	wallClockTimeouts = expiryTimeouts / 2
+	// It leaves room below expiryTimeouts for the age of a status, and above slowRecentTimeouts for that of a new time.
+	wallClockTimeouts = expiryTimeouts - 2
 	// readingIntervals is the number of status intervals between a voter's readings, unless isPrecise.
 	readingIntervals = 2
 )
@@ -114,28 +115,6 @@ func (c *blockClock) isOldByWallClocks(block *protocol.Block) bool {
 		}
 	}
 	return block.Time == 0 || agreeingCount < c.committee.WeakQuorum()
-}
-
-// HasStaleProposal reports whether a halt has outlasted the time of a block that this replica has proposed,
-// so that voters may refuse it.
-func (e *Engine) HasStaleProposal() bool {
-	return e.view.lastProposed != nil && e.hasStaleProposalUpTo(e.view.lastProposed.Sequence)
-}
-
-// hasStaleProposalUpTo reports whether voters may refuse an uncertified proposal up to lastSequence for its time.
-func (e *Engine) hasStaleProposalUpTo(lastSequence protocol.Sequence) bool {
-	for sequence := max(e.getWindowStart(), e.getHighestCertifiedID().Sequence) + 1; sequence <= lastSequence; sequence++ {
-		proposed := e.view.proposals[sequence]
-		if proposed == nil {
-			continue
-		}
-		// A slow voter has accepted the block long before its PREPARE arrives.
-		mayPrepareFollow := e.clock.allowsSlowPrepares && !e.clock.isOlder(proposed.ProposedAt, slowRecentTimeouts)
-		if !mayPrepareFollow && e.clock.mayBeRefused(proposed.Block) {
-			return true
-		}
-	}
-	return false
 }
 
 // countPrepares returns the number of prepares up to basis.

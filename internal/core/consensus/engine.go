@@ -76,6 +76,8 @@ type Engine struct {
 	neededCertificateAt time.Duration
 	// nextCheckpointAt is the time until which this replica, as a leader, may defer checkpoints.
 	nextCheckpointAt time.Duration
+	// earlyStaleLeaders holds the leaders whose proposal became stale before a slow voter could have prepared it.
+	earlyStaleLeaders map[protocol.MemberID]bool
 }
 
 // viewState is the volatile state of the entered view.
@@ -122,7 +124,7 @@ func NewEngine(config Config) *Engine {
 		mayVote: config.MayVote, onViewEntered: config.OnViewEntered,
 		viewChanges: make([]*protocol.ViewChange, committee.MemberCount()), claims: protocol.NewCollector[*protocol.Claim](committee),
 		clock: newBlockClock(config), blockPacer: environment.NewPacer(config.Runtime),
-		blockInterval: cadence.NewInterval(config.Peers.Timing(), config.Tuning),
+		blockInterval: cadence.NewInterval(config.Peers.Timing(), config.Tuning), earlyStaleLeaders: map[protocol.MemberID]bool{},
 	}
 }
 

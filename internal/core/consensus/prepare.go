@@ -7,6 +7,7 @@ import (
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/core/mempool"
+	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
 )
@@ -22,6 +23,7 @@ type proposedBlock struct {
 	items []*mempool.Item
 	// preparedAt is when this process queued its PREPARE, or 0. It relays the proposal no sooner than nextRelayAt.
 	preparedAt, nextRelayAt time.Duration
+	arrivedAt               peers.NetworkTime
 }
 
 // getWindowStart returns the sequence above which proposals and votes of the entered view matter.
@@ -66,7 +68,7 @@ func (e *Engine) HandleProposal(from protocol.MemberID, proposal *protocol.Propo
 func (e *Engine) addProposal(proposal *protocol.Proposal) {
 	entry := e.chain.AddHeader(proposal.Block)
 	entry.ProposedAt = e.runtime.Now()
-	e.view.proposals[proposal.Block.Sequence] = &proposedBlock{Entry: entry, proposal: proposal}
+	e.view.proposals[proposal.Block.Sequence] = &proposedBlock{Entry: entry, proposal: proposal, arrivedAt: e.peers.QuorumClock().GetNetworkTime()}
 }
 
 // getPrepareParent returns the block that the next PREPARE must extend. Within a view that is the last
@@ -144,6 +146,7 @@ func (e *Engine) prepareNextBlock() bool {
 	if change := entry.Block.Change; change != nil {
 		e.requests.AddChange(change)
 	}
+	e.lanes.RecordPreparedBlock(entry.Block, lanes, entry.arrivedAt)
 	e.clock.RecordPrepare(id.Rank())
 	e.votes.RecordPrepare(id)
 	entry.preparedAt = e.runtime.Now()

@@ -13,6 +13,8 @@ import (
 
 // SlowQuorumPolicy is the pacemaker's decision for the entered view. Each view begins with the zero value.
 type SlowQuorumPolicy struct {
+	// HasBackoff is set if this replica extends any views, which need not include the entered one.
+	HasBackoff bool
 	// IsAllowed is set if this replica waits for a voter whose votes take seconds.
 	IsAllowed bool
 	// ObservesQuorum is set if the pacemaker uses GetQuorumWait. This replica then relays proposals and claims.
@@ -35,6 +37,7 @@ func (e *Engine) SetSlowQuorumPolicy(policy SlowQuorumPolicy) {
 	e.view.slowQuorum.policy = policy
 	// A leader would otherwise propose one empty block after the other, each certified too late to be the basis of a reading.
 	e.clock.allowsSlowPrepares = policy.IsAllowed
+	e.updateEarlyStaleLeaders(policy)
 	switch {
 	case !policy.ObservesQuorum:
 	case e.IsViewInstalled():

@@ -41,6 +41,8 @@ type Item struct {
 	// isAvailable is set once a quorum has acknowledged the batch. pendingSince is when it became a pending commit, or 0.
 	isAvailable  bool
 	pendingSince peers.QuorumTime
+	// proposableSince is pendingSince in network time.
+	proposableSince peers.NetworkTime
 }
 
 func isVerified(item *Item) bool { return item.verification == verified }

@@ -21,6 +21,9 @@ const maxPrecheckedBatches = 64
 // them, and those of whole lanes would delay the votes of a new view.
 const checkWindowWeight = protocol.MaxBatchWeight
 
+// fullLinkTimeouts is for how many base timeouts a full link keeps a congested replica from urgent fetches.
+const fullLinkTimeouts = 4
+
 // Lanes holds the unordered batches of every origin, and checks their signatures.
 type Lanes struct {
 	runtime   environment.Runtime
@@ -45,6 +48,7 @@ type Lanes struct {
 	// awaitsAllLanesUntil applies while this replica leads.
 	awaitsAllLanesUntil time.Duration
 	deferred            deferredChecks
+	turns               observedTurns
 }
 
 // receiver is the state in a member's last Inventory, which arrived at statedAt.
@@ -86,14 +90,15 @@ func (l *Lanes) HandleCommit(ref *protocol.BatchRef) {
 // EnterView starts the signature checks that are this replica's duty in view.
 func (l *Lanes) EnterView(view protocol.View) {
 	l.leader = l.committee.Leader(view)
+	l.turns = observedTurns{enteredAt: l.peers.QuorumClock().GetNetworkTime()}
 	l.isLeader = view > 0 && l.leader == l.peers.Self()
 	l.startChecks()
 }
 
 // FetchesUrgently reports whether member is the leader, which must fetch withheld batches within its deadline. Under
-// congestion, missing batches are probably queued, and further copies would delay them.
+// congestion on a full link, missing batches are probably queued, and further copies would delay them.
 func (l *Lanes) FetchesUrgently(member protocol.MemberID) bool {
-	return member == l.leader && !l.wasCongested()
+	return member == l.leader && (!l.wasCongested() || l.timing.GetQueueAllowance(fullLinkTimeouts*l.committee.BaseTimeout) == 0)
 }
 
 // SetState takes this replica's state, and reports whether it has changed.

@@ -24,6 +24,9 @@ func (a *Availability) UpdatePendingCommits() (oldest peers.QuorumTime) {
 			if item.isConflicting || item.pendingSince == 0 && (weight*backlogCount >= protocol.MaxBlockWeight || !a.isAvailable(item)) {
 				break
 			}
+			if item.pendingSince == 0 {
+				item.proposableSince = a.peers.QuorumClock().GetNetworkTime()
+			}
 			if item.pendingSince, weight = cmp.Or(item.pendingSince, a.getInheritedAt(origin), now), weight+int(item.Weight); a.isOverdue(item) {
 				// No leader may order an invalid batch. The check removes one long before its deadline.
 				a.requireVerified(item)

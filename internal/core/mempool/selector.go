@@ -63,9 +63,13 @@ func (s *Selector) SetLate(isLate bool) { s.isLate = isLate }
 
 func (s *Selector) endTurn() {
 	lane := &s.lanes[s.nextOrigin]
-	maxDebt := s.held.timing.GetWeightPerBaseTimeout() / debtsPerTimeout / s.held.committee.VoterCount()
-	lane.usedWeight = min(max(lane.usedWeight-turnWeight, 0), maxDebt)
+	lane.usedWeight = min(max(lane.usedWeight-turnWeight, 0), s.held.getMaxDebt())
 	s.nextOrigin = (s.nextOrigin + 1) % len(s.lanes)
+}
+
+// getMaxDebt returns the highest weight for which a lane skips turns.
+func (l *Lanes) getMaxDebt() int {
+	return l.timing.GetWeightPerBaseTimeout() / debtsPerTimeout / l.committee.VoterCount()
 }
 
 // SelectBatches takes the batches for the next block, from each lane in turn, until they weigh

@@ -39,6 +39,7 @@ func (p *Pacemaker) applySlowQuorumPolicy() {
 	isLate := p.observed.Age > baseTimeout*latePercent/100
 	observesQuorum := p.allowsSlowQuorum() || p.isExtensionRestricted() && isLate
 	p.engine.SetSlowQuorumPolicy(consensus.SlowQuorumPolicy{
+		HasBackoff:           p.backoff.doublings > 0,
 		IsAllowed:            p.allowsSlowQuorum(),
 		ObservesQuorum:       observesQuorum,
 		BroadcastsStatements: observesQuorum || mayOthersWait,

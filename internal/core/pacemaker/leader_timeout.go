@@ -25,6 +25,7 @@ type reason string
 
 const (
 	reasonDeadline     reason = "deadline"
+	reasonOmission     reason = "omission"
 	reasonScore        reason = "score"
 	reasonUnresponsive reason = "unresponsive"
 	reasonFaulty       reason = "faulty"
@@ -52,6 +53,9 @@ type observation struct {
 	QueueAllowance time.Duration
 	// Silence is the time since the leader's last message or, until its first proposal, since the start of its view.
 	Silence time.Duration
+	// Omission is for how long a lane had waited when the leader passed it over, in network time and without any recent
+	// wait on full links.
+	Omission time.Duration
 	// IsUrgent is set while batches wait for a leader that has had the time to connect.
 	IsUrgent bool
 	// HasProposal is set once the leader has proposed a block in its view.
@@ -95,6 +99,8 @@ func checkLeaderTimeout(o observation) reason {
 		return reasonUnresponsive
 	case o.isPastDeadline() && o.isGracePeriodOver(), o.isPastBaseDeadline():
 		return reasonDeadline
+	case o.exceedsLimit(o.Omission, deadlinePercent):
+		return reasonOmission
 	case o.exceedsLimit(o.Score, scorePercent):
 		return reasonScore
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// roundTripsPerCommit covers both votes and the fetch of a batch.
 	roundTripsPerCommit = 3
+	// omissionQueueTimeouts is the period, in base timeouts, in which a full link excuses an omission. Its evidence can be seconds old.
+	omissionQueueTimeouts = 16
 	// defaultStatusesPerTimeout is the base timeout divided by the status interval, with the default parameters.
 	defaultStatusesPerTimeout = 5
 )
@@ -56,6 +58,7 @@ func (p *Pacemaker) updateObservation(pendingSince peers.QuorumTime, hasBatches 
 		DistanceAllowance: p.getDistanceAllowance(),
 		QueueAllowance:    p.peers.Timing().GetQueueAllowance(time.Duration(p.observedAt - pendingSince)),
 		Silence:           p.getLeaderSilence(),
+		Omission:          max(p.lanes.GetLongestOmission()-p.peers.Timing().GetQueueAllowance(omissionQueueTimeouts*p.committee.BaseTimeout), 0),
 		IsUrgent:          hasBatches,
 		HasProposal:       p.engine.HasProposal(),
 	}

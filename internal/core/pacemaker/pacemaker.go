@@ -6,6 +6,7 @@ import (
 	"mirova.example/viewsync/internal/core/chain"
 	"mirova.example/viewsync/internal/core/consensus"
 	"mirova.example/viewsync/internal/core/environment"
+	"mirova.example/viewsync/internal/core/mempool"
 	"mirova.example/viewsync/internal/core/peers"
 	"mirova.example/viewsync/internal/protocol"
 )
@@ -21,6 +22,7 @@ type Pacemaker struct {
 	verifier  *peers.Verifier
 	chain     *chain.Chain
 	engine    *consensus.Engine
+	lanes     *mempool.Lanes
 	placement *peers.Placement
 
 	// suspects holds each voter's highest SUSPECT until it expires. renewedAt is when its last copy arrived or, for
@@ -33,6 +35,8 @@ type Pacemaker struct {
 	// lastLeftView is the highest view that this replica had left in the previous epoch.
 	lastLeftView  protocol.View
 	isHandoverDue bool
+	// hasPredecessorGivenUp is set if the leader of the previous view suspected that view itself.
+	hasPredecessorGivenUp bool
 
 	// view follows the engine's entered view at each Advance. It was entered at enteredAt, possibly in an earlier epoch.
 	view           protocol.View
@@ -64,6 +68,7 @@ func New(config consensus.Config, placement *peers.Placement, engine *consensus.
 		verifier:        config.Verifier,
 		chain:           config.Chain,
 		engine:          engine,
+		lanes:           config.Lanes,
 		placement:       placement,
 		suspects:        protocol.NewCollector[*protocol.Suspect](committee),
 		renewedAt:       make([]peers.QuorumTime, committee.MemberCount()),
@@ -138,6 +143,7 @@ func (p *Pacemaker) enterView(view protocol.View) {
 		}
 		p.recordAbsences()
 	}
+	p.hasPredecessorGivenUp = p.view > 0 && p.hasSuspected(p.committee.Leader(p.view), p.view)
 	p.view = view
 	p.enteredAt = p.clock.Now()
 	p.isRecountDue = true
@@ -170,17 +176,6 @@ func (p *Pacemaker) Tick(pendingSince peers.QuorumTime, hasBatches bool) {
 	cause := checkLeaderTimeout(p.observed)
 	if cause != "" && p.peers.IsQuorumReachable() {
 		p.suspectView(p.view, cause)
-	}
-}
-
-// checkOwnHealth hands over the view of a leader that is isolated or degraded. A leader applies no other timeout to
-// itself, because its SUSPECT ends its view, which one replica's deadline must not do.
-func (p *Pacemaker) checkOwnHealth() {
-	quorumHeardAt := max(p.peers.GetQuorumHeardAt(), p.engine.GetEnteredAt())
-	isIsolated := p.observed.exceedsLimit(p.scaleDuration(p.runtime.Now()-quorumHeardAt), deadlinePercent)
-	isDegraded := p.peers.GetDegradedDuration() > p.committee.BaseTimeout
-	if isIsolated || isDegraded {
-		p.suspectView(p.view, reasonHandover)
 	}
 }
 

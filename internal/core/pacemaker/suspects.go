@@ -47,7 +47,7 @@ func (p *Pacemaker) suspectView(view protocol.View, cause reason) {
 	p.runtime.Mark("suspect_" + string(cause))
 	p.runtime.Logger.Info("suspecting view", "view", view, "leader", p.committee.Leader(view), "reason", cause,
 		"timeout", p.observed.Timeout, "age", p.observed.Age, "leader_wait", p.observed.LeaderWait,
-		"fast_quorum_wait", p.observed.FastQuorumWait, "score", p.observed.Score,
+		"fast_quorum_wait", p.observed.FastQuorumWait, "score", p.observed.Score, "omission", p.observed.Omission,
 		"silence", p.observed.Silence, "urgent", p.observed.IsUrgent, "queue_allowance", p.observed.QueueAllowance,
 		"clock_speed", p.peers.Timing().GetClockSpeed())
 	suspect := p.identity.NewSuspect(view)

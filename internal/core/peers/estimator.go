@@ -107,7 +107,11 @@ func (t *Timing) GetBaseHeartbeatTimeout() time.Duration {
 
 // GetClockSpeed returns the speed of the quorum clock while it runs, which is at most 1.
 func (t *Timing) GetClockSpeed() float64 {
-	return float64(t.committee.BaseTimeout) / float64(max(t.committee.BaseTimeout, delaysPerTimeout*max(t.meanRoundTrip, t.writeDelay)))
+	return t.getSpeedForDelay(max(t.meanRoundTrip, t.writeDelay))
+}
+
+func (t *Timing) getSpeedForDelay(delay time.Duration) float64 {
+	return float64(t.committee.BaseTimeout) / float64(max(t.committee.BaseTimeout, delaysPerTimeout*delay))
 }
 
 // updateEstimates keeps each estimate for which fewer than a quorum of voters have samples.

@@ -13,10 +13,14 @@ func (t QuorumTime) GetEarlier(other QuorumTime) QuorumTime {
 	return min(cmp.Or(t, other), cmp.Or(other, t))
 }
 
+// NetworkTime is a reading of the QuorumClock without its allowance for log writes. It times steps that need no write.
+type NetworkTime time.Duration
+
 // QuorumClock measures the time in which a correct leader could have committed. It stops unless a quorum has just
 // been heard and votes, and otherwise runs at Timing.GetClockSpeed.
 type QuorumClock struct {
 	now, resumedAt QuorumTime
+	networkTime    NetworkTime
 	// ranAt is the last tick at which the clock advanced.
 	ranAt time.Duration
 	// slowdownShift is the argument of SetSlowdown.
@@ -29,6 +33,9 @@ func (c *QuorumClock) SetSlowdown(shift int) { c.slowdownShift = shift }
 // Now returns the reading at the last tick.
 func (c *QuorumClock) Now() QuorumTime { return c.now + 1 }
 
+// GetNetworkTime returns that reading at the last tick.
+func (c *QuorumClock) GetNetworkTime() NetworkTime { return c.networkTime }
+
 // ResumedAt returns the reading at which the clock last stood for longer than a status interval at its speed, or 0.
 func (c *QuorumClock) ResumedAt() QuorumTime { return c.resumedAt }
 
@@ -38,6 +45,7 @@ func (c *QuorumClock) advance(table *Table, elapsed time.Duration) {
 	isHeard := now-table.quorumHeardAt <= timing.StatusInterval()+timing.TickInterval()+timing.QueueingDelay() && elapsed <= timing.StatusInterval()
 	if isHeard && table.isQuorumVoting() {
 		c.now += QuorumTime(float64(elapsed)*timing.GetClockSpeed()) >> c.slowdownShift
+		c.networkTime += NetworkTime(float64(elapsed) * timing.getSpeedForDelay(timing.meanRoundTrip))
 		c.ranAt = now
 	} else if time.Duration(float64(now-c.ranAt)*timing.GetClockSpeed()) > timing.StatusInterval() {
 		// Measured in real time, each retransmission on a long link would restart the leader's turn.

@@ -19,10 +19,26 @@ func newUnregisteredRequest(s *Simulation, key protocol.KeyID, number uint64, ki
 	return request
 }
 
+// floodLane keeps the lane of origin full of requests of one size.
+func floodLane(s *Simulation, origin protocol.MemberID, kilobytes int) {
+	flood := newUnregisteredRequest(s, protocol.KeyID(origin), 1, kilobytes)
+	repeatEvery(s, 20*time.Millisecond, func() {
+		// A congested origin drops a copy of a committed request without an error. The limit is far above its quota.
+		const maxCopyCount = 1000
+		for range maxCopyCount {
+			_, err := s.submitOnce(origin, []*protocol.Request{flood})
+			if err != nil {
+				return
+			}
+		}
+		flood = newUnregisteredRequest(s, protocol.KeyID(origin), flood.Number+1, kilobytes)
+	})
+}
+
 // Every bound grows with the timeout, which is 12 log writes on slow disks. The censor chooses the size of the writes.
 func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T) {
-	const censor = 1
-	for _, diskRate := range []int{3_000_000, 8_000_000} {
+	const censor, fasterDiskRate = 1, 8_000_000
+	for _, diskRate := range []int{3_000_000, fasterDiskRate} {
 		t.Run(strconv.Itoa(diskRate), func(t *testing.T) {
 			config := newSkewedConfig(4, true)
 			config.Byzantine = listScriptedByzantine(censor)
@@ -31,18 +47,7 @@ func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T)
 				s.SetResources(Resources{DiskRate: diskRate}, s.ListCorrectReplicas()...)
 				s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentTo(censor))
 				s.Drop(MatchKinds(protocol.KindSuspect).SentBy(censor))
-				flood := newUnregisteredRequest(s, censor, 1, 200)
-				repeatEvery(s, 20*time.Millisecond, func() {
-					// A congested origin drops a copy of a committed request without an error. The limit is far above its quota.
-					const maxCopyCount = 1000
-					for range maxCopyCount {
-						_, err := s.submitOnce(censor, []*protocol.Request{flood})
-						if err != nil {
-							return
-						}
-					}
-					flood = newUnregisteredRequest(s, censor, flood.Number+1, 200)
-				})
+				floodLane(s, censor, 200)
 				s.RunFor(time.Second)
 				statuses := s.Record(MatchKinds(protocol.KindStatus).SentBy(s.ListCorrectReplicas()...))
 				request := s.SaveRequest(0, time.Minute)
@@ -54,7 +59,35 @@ func TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks(t *testing.T)
 				// With f = 1 and no epoch change, the bound is 1.42 s for the default timeout.
 				checkWait(t, request, timeout*1420/500)
 				requireEqual(s, "the view", s.GetView(), 2)
+				if diskRate == fasterDiskRate {
+					checkPaymentBound(t, request)
+					return
+				}
 				knownbug.ExpectFailure(t, "R271", func(t testing.TB) { checkPaymentBound(t, request) })
+			})
+		})
+	}
+}
+
+// Large batches make their lanes skip turns, and a withheld one reaches the leader late.
+func TestCorrectLeaderOmitsNoLaneBesideFloodsThatSaturateTheDisks(t *testing.T) {
+	const byzantineOrigin, payer = 3, 0
+	for _, diskRate := range []int{3_000_000, 8_000_000, 30_000_000} {
+		t.Run(strconv.Itoa(diskRate), func(t *testing.T) {
+			config := newSkewedConfig(4, true)
+			config.Byzantine = listScriptedByzantine(byzantineOrigin)
+			config.RetryTimeout = time.Hour
+			runSchedule(t, config, func(s *Simulation) {
+				s.SetResources(Resources{DiskRate: diskRate}, s.ListReplicas()...)
+				s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse).SentBy(byzantineOrigin).SentTo(s.GetLeader()))
+				repeatEvery(s, baseTimeout, func() { s.Submit(byzantineOrigin, byzantineOrigin) })
+				floodLane(s, 1, 380)
+				floodLane(s, 2, 70)
+				for end := s.Now() + 8*time.Second; s.Now() < end; {
+					request := s.SaveRequest(payer, time.Minute)
+					t.Logf("the request waited for %v", request.SavedAt-request.SubmittedAt)
+				}
+				requireEqual(s, "the number of SUSPECTs for an omission", countMarks(s, "suspect_omission"), 0)
 			})
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 // The 10 Byzantine voters stay connected and claim to vote, but let no view commit while one correct replica is down.
@@ -30,13 +31,7 @@ func TestPaymentBoundHoldsBehindTenCensorsAfterAnAbsence(t *testing.T) {
 	const absent, observer, extendedLeader = 0, 2, 13
 	for name, firstCensor := range map[string]protocol.MemberID{"first view extended": extendedLeader, "sixth view extended": extendedLeader - 5} {
 		t.Run(name, func(t *testing.T) {
-			censors := listRange(firstCensor, 10)
-			config := newSkewedConfig(31, true)
-			config.Byzantine = listScriptedByzantine(censors...)
-			config.RetryTimeout = time.Hour
-			runSchedule(t, config, func(s *Simulation) {
-				s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse).SentTo(censors...))
-				s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(censors...))
+			runBesideTenCensors(t, firstCensor, func(s *Simulation) {
 				s.Isolate(absent)
 				s.Submit(0, observer)
 				if firstCensor == extendedLeader {
@@ -49,10 +44,56 @@ func TestPaymentBoundHoldsBehindTenCensorsAfterAnAbsence(t *testing.T) {
 				request := s.Submit(0, observer)
 				s.WaitUntil("the request is saved", ConvergenceTimeout, request.IsSaved)
 				checkPaymentBound(t, request)
-				requireEqual(s, "the leader", s.GetLeader(), censors[len(censors)-1]+1)
+				requireEqual(s, "the leader", s.GetLeader(), firstCensor+10)
 			})
 		})
 	}
+}
+
+// runBesideTenCensors runs script with 31 voters, of which ten consecutive ones order no batch and withhold their votes.
+func runBesideTenCensors(t *testing.T, firstCensor protocol.MemberID, script func(*Simulation)) {
+	censors := listRange(firstCensor, 10)
+	config := newSkewedConfig(31, true)
+	config.Byzantine = listScriptedByzantine(censors...)
+	config.RetryTimeout = time.Hour
+	runSchedule(t, config, func(s *Simulation) {
+		s.Drop(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse).SentTo(censors...))
+		s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(censors...))
+		script(s)
+	})
+}
+
+// Between the absences the cluster commits for 2 s, in which the backoff does not decay.
+func TestPaymentBoundHoldsBehindTenCensorsAfterASecondAbsence(t *testing.T) {
+	const absent, origin, firstCensor = 0, 2, 13
+	runBesideTenCensors(t, firstCensor, func(s *Simulation) {
+		s.Isolate(absent)
+		first := s.Submit(0, origin)
+		waitForExtendedView(s, origin, firstCensor, 8*baseTimeout)
+		s.Heal()
+		s.WaitUntil("the first request is saved", paymentBound, first.IsSaved)
+		s.RunFor(4 * baseTimeout)
+		s.Isolate(absent)
+		s.Submit(0, origin)
+		// The third censor leads an extended view.
+		waitForExtendedView(s, origin, firstCensor, baseTimeout)
+		s.Heal()
+		checkPaymentBound(t, s.SaveRequest(origin, ConvergenceTimeout))
+	})
+}
+
+// Every status arrives during this outage, so no voter is seen to recover at its end.
+func TestPaymentBoundHoldsBehindTenCensorsAfterALossOfVotes(t *testing.T) {
+	const mutedVoter, origin, firstCensor, extension = 0, 2, 13, 2100 * time.Millisecond
+	runBesideTenCensors(t, firstCensor, func(s *Simulation) {
+		lostVotes := s.Drop(MatchKinds(protocol.KindVote, protocol.KindCertificate).SentBy(mutedVoter))
+		s.Submit(0, origin)
+		waitForExtendedView(s, origin, firstCensor, 8*baseTimeout)
+		lostVotes.Remove()
+		request := s.SaveRequest(origin, ConvergenceTimeout)
+		checkWait(t, request, paymentBound+extension)
+		knownbug.ExpectFailure(t, "R1201", func(t testing.TB) { checkPaymentBound(t, request) })
+	})
 }
 
 // waitForExtendedView waits until observer has entered a view of leader with at least minTimeout.
@@ -96,6 +137,10 @@ func TestLeaderGainsNoLongTimeoutByFeigningASlowQuorum(t *testing.T) {
 
 // A restarted voter refuses a block whose time is old, so the leader must not wait a whole long timeout for its vote.
 func TestCorrectLeaderOfAnExtendedViewAbandonsAStaleProposal(t *testing.T) {
+	runWithProposalAges(t, checkStaleProposalOfACorrectLeader)
+}
+
+func checkStaleProposalOfACorrectLeader(t *testing.T, age, proposalDelay time.Duration) {
 	const leader, byzantineVoter, absent = 2, 1, 0
 	runSchedule(t, Config{Size: 4, Byzantine: listScriptedByzantine(byzantineVoter), RetryTimeout: time.Hour}, func(s *Simulation) {
 		s.Drop(MatchKinds(protocol.KindVote).SentBy(byzantineVoter))
@@ -106,9 +151,10 @@ func TestCorrectLeaderOfAnExtendedViewAbandonsAStaleProposal(t *testing.T) {
 		// The voter enters the view, so its next process cannot date the time of that view's blocks.
 		lostProposals := s.Drop(MatchKinds(protocol.KindProposal).SentTo(absent))
 		s.Start(absent)
-		s.RunFor(6 * time.Second)
+		s.RunFor(age)
 		s.Kill(absent)
 		lostProposals.Remove()
+		s.Delay(MatchKinds(protocol.KindProposal).SentTo(absent), proposalDelay)
 		s.Start(absent)
 		requireEqual(s, "whether the request was saved during the outage", submission.IsSaved(), false)
 		healedAt := s.Now()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -109,4 +110,61 @@ func TestLeaderFetchesAWithheldLaneWithinItsDeadline(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runAfterCongestion congests the three correct origins without a view change, lets recoveryTime pass, and then has the Byzantine
+// origin withhold one lane weight at a time from the leader. It returns the number of SUSPECTs from then on.
+func runAfterCongestion(t *testing.T, recoveryTime time.Duration, congest func(*Simulation)) (suspectCount int) {
+	const byzantineOrigin, batchCount, kilobytes, interval = 3, 28, 100, 2 * time.Second
+	config := Config{Size: 4, ClientCount: 4, Byzantine: listScriptedByzantine(byzantineOrigin), RetryTimeout: time.Hour}
+	config.Network = Conditions{Delay: Latency{10 * time.Millisecond, 10 * time.Millisecond}}
+	_, err := Run(config, func(s *Simulation) {
+		s.EnterFirstView()
+		s.RunFor(time.Second)
+		s.FreezeViewTimers(true)
+		// The first batches are due after one interval.
+		s.After(congestionTime+recoveryTime-interval, func() { sendBatchesToFollowers(s, byzantineOrigin, batchCount, kilobytes, interval) })
+		congest(s)
+		s.RunFor(recoveryTime)
+		s.FreezeViewTimers(false)
+		s.Drop(MatchKinds(protocol.KindLaneResponse).SentBy(byzantineOrigin))
+		suspects := s.Record(MatchKinds(protocol.KindSuspect).SentBy(s.ListCorrectReplicas()...))
+		s.RunFor(4 * interval)
+		suspectCount = len(suspects.Matched)
+	})
+	require.NoError(t, err)
+	return suspectCount
+}
+
+const congestionTime = 2 * time.Second
+
+func stallAllBatches(s *Simulation) {
+	stalled := s.Hold(MatchKinds(protocol.KindBatch, protocol.KindLaneResponse, protocol.KindBatchResponse))
+	for _, origin := range s.ListCorrectReplicas() {
+		s.Submit(protocol.KeyID(origin), origin)
+	}
+	s.RunFor(congestionTime)
+	stalled.Remove()
+}
+
+// fillAllLinks sends each correct replica about as much as its link carries in congestionTime.
+func fillAllLinks(s *Simulation) {
+	const kilobytes = 250
+	s.SetResources(Resources{DownlinkRate: 2 * Megabit}, s.ListCorrectReplicas()...)
+	for _, origin := range s.ListCorrectReplicas() {
+		_, err := s.submitOnce(origin, []*protocol.Request{newUnregisteredRequest(s, protocol.KeyID(origin), 1, kilobytes)})
+		requireEqual(s, "the error of the submission", err, nil)
+	}
+	s.RunFor(congestionTime)
+	s.SetResources(Resources{}, s.ListCorrectReplicas()...)
+}
+
+// An origin stays congested for 10 s, although no link has a queue any more.
+func TestLeaderFetchesAWithheldLaneWithinItsDeadlineAfterACongestion(t *testing.T) {
+	t.Run("stalled batches", func(t *testing.T) { require.Equal(t, runAfterCongestion(t, baseTimeout, stallAllBatches), 0) })
+	t.Run("2 s after full links", func(t *testing.T) { require.Equal(t, runAfterCongestion(t, 4*baseTimeout, fillAllLinks), 0) })
+	t.Run("0.5 s after full links", func(t *testing.T) {
+		suspectCount := runAfterCongestion(t, baseTimeout, fillAllLinks)
+		knownbug.ExpectFailure(t, "R1204", func(t testing.TB) { require.Equal(t, suspectCount, 0) })
+	})
 }
