@@ -25,7 +25,7 @@ If that is deleted before the rename, the gateway still has the file open, and w
 **A mistake in that fix (L3745).** The finished name first had the file's size, which needs no clock. An independent test went back to v0.5.0, whose gateway did not match such names and numbered from 1 again.
 The manual's command then moved its current file, and 124 of 300 payments had no line. Finished names now have the form of v0.5.0 (`TestV050ContinuesTheNumbersOfFinishedFiles`).
 
-That caused [L3748](l3748-two-audit-files-get-one-name.md).
+That caused [L3748](l3748-two-audit-files-get-one-name.md), and left [L3749](l3749-current-audit-file-is-moved.md).
 
 The cost is that a continuous backup which never deletes holds each file under two names, and a search of it finds lines twice. The first fix had rejected the rename for that reason, and inferred a copy from the
 file's access time instead. That failed under `noatime`, after a second reader and across a restart, and is deleted.

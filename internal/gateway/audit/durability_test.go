@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -211,6 +212,22 @@ func TestV050ContinuesTheNumbersOfFinishedFiles(t *testing.T) {
 	log.maintainFiles(t.Context(), true)
 	releasedPattern := regexp.MustCompile(`^(\d{10})-\d{8}T\d{6}Z\.jsonl$`)
 	require.Equal(t, releasedPattern.MatchString(listFileNames(t, log.config.Directory)[0]), true)
+}
+
+// L3749: v0.5.0 does not see an open file, and continues the number of the last finished one.
+func TestMoveCommandOfTheManualLeavesTheLastFinishedFile(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/operating/tokens.md")
+	require.NoError(t, err)
+	directory, targetDirectory := t.TempDir(), t.TempDir()
+	names := []string{"0000000001-20200101T000001Z.jsonl", "0000000002-20200101T000002Z.jsonl", "0000000003-20200101T000002Z.open.jsonl"}
+	for _, name := range names {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+	command := regexp.MustCompile(`cd DIR/data/audit .*DESTINATION.*`).FindString(string(manual))
+	command = strings.NewReplacer("DIR/data/audit", directory, "DESTINATION", targetDirectory).Replace(command)
+	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", command).Run())
+	require.DeepEqual(t, listFileNames(t, targetDirectory), names[:1])
+	require.DeepEqual(t, listFileNames(t, directory), names[1:])
 }
 
 // L3748: v0.5.0 reuses the number of a file that a kill has left open.

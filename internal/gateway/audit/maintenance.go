@@ -123,5 +123,5 @@ func checkFreeSpace(directory string) error {
 	if logSize <= freeSize {
 		return nil
 	}
-	return fmt.Errorf("the audit log has %d MiB, and its volume %d MiB of free space; move all files but the newest out of %s", logSize>>20, freeSize>>20, directory)
+	return fmt.Errorf("the audit log has %d MiB, and its volume %d MiB of free space; move all files but the newest two out of %s", logSize>>20, freeSize>>20, directory)
 }
