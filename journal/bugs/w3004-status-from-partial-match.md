@@ -82,6 +82,6 @@ A pacs.028 that states a wrong `OrgnlMsgId` no longer gets a final status. The t
 
 Tests: `internal/gateway/message_origin_test.go`, whose first was expected to fail. On real processes, a standby of v0.5.0 took over and paid beside such records, and an upgraded one then used them.
 
-**No fix exists** for a payment that came as JSON, from `submit` or through a gateway of v0.5.0, because no upgraded gateway ever saw a `MsgId` for it. A request that names the file's own message and one that names an
+**No fix exists** for a payment that a program sent as JSON or through a gateway of v0.5.0, because no upgraded gateway ever saw a `MsgId` for it. A request that names the payment's own message and one that names an
 unseen message then differ only in a value that nothing stores, and the first must get the outcome. Expected failure: `TestStatusRequestTellsAnUnseenMessageFromAPaymentWithoutAMessage`.
-Sending the `MsgId` from `submit` would be a new field of the API. A payment also lacks its record if a later one of its request had an outdated envelope, which stops the session.
+For the files of `submit` a fix is left to try: it could send each `MsgId` in a header, which a gateway of v0.5.0 ignores. A successor does not use the origin records of its predecessors. A payment also lacks its record if a later one of its request had an outdated envelope, which stops the session.
