@@ -25,6 +25,8 @@ const (
 	overflowDecisionDivisor, maxOverflowDecisions = 16, 512
 )
 
+var errConnectionLimit = errors.New("the gateway is at its connection limit")
+
 // admitConnection applies the connection limit to a call that has shown a credential.
 func admitConnection(writer http.ResponseWriter, request *http.Request) error {
 	admission := listener.Admit(request.Context())
@@ -32,19 +34,28 @@ func admitConnection(writer http.ResponseWriter, request *http.Request) error {
 		writer.Header().Set("Connection", "close")
 	}
 	if admission == listener.Refused {
-		return api.NewOverloadedError(errors.New("the gateway is at its connection limit"))
+		return api.NewOverloadedError(errConnectionLimit)
 	}
 	return nil
 }
 
 // admitOverflowDecision reports whether to serve a request for current that the connection limit has refused. The member's
-// own waiting payments may hold every connection, while the payments of other members wait for its decisions.
+// own waiting payments may hold every connection, while the payments of other members wait for its decisions. An ISO 20022 message
+// must also pass checkOverflowMessage, since only its body shows whether it has decisions.
 func (s *Server) admitOverflowDecision(current *route, request *http.Request) bool {
-	if current.pattern != "POST "+api.DecisionsPath {
+	if current.pattern != "POST "+api.DecisionsPath && current.pattern != "POST "+api.ISO20022Path {
 		return false
 	}
 	context.AfterFunc(request.Context(), func() { s.overflowDecisionCount.Add(-1) })
 	return s.overflowDecisionCount.Add(1) <= int64(min(s.apiConnections.GetLimit()/overflowDecisionDivisor, maxOverflowDecisions))
+}
+
+// checkOverflowMessage refuses the body of x if admitOverflowDecision has admitted the request of writer, and it is no pacs.002.
+func checkOverflowMessage(writer http.ResponseWriter, x *exchange) error {
+	if logged, isLogged := writer.(*loggedWriter); isLogged && logged.exceedsConnectionLimit && !isDecisionMessage(x) {
+		return api.NewOverloadedError(errConnectionLimit)
+	}
+	return nil
 }
 
 func registerConnectionMetrics(registry prometheus.Registerer, connections *listener.Queueing) {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -25,4 +26,15 @@ func TestOnlyABoundedNumberOfDecisionsPassesTheConnectionLimit(t *testing.T) {
 	endRequests()
 	require.WaitUntil(t, time.Minute, "the requests have ended", func() bool { return server.overflowDecisionCount.Load() == 0 })
 	require.Equal(t, admitRequest(t.Context(), api.DecisionsPath), true)
+}
+
+func TestOnlyAMessageWithDecisionsPassesTheConnectionLimit(t *testing.T) {
+	server := &Server{listeners: &listeners{apiConnections: listener.NewQueueing(nil, func() int { return overflowDecisionDivisor })}}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, api.ISO20022Path, nil)
+	require.Equal(t, server.admitOverflowDecision(&route{pattern: "POST " + api.ISO20022Path}, request), true)
+	for root, hasDecisions := range map[string]bool{"FIToFIPmtStsRpt": true, "FIToFICstmrCdtTrf": false, "FIToFIPmtStsReq": false} {
+		x := &exchange{request: request, body: []byte("<Document><" + root + "/></Document>")}
+		require.Equal(t, checkOverflowMessage(&loggedWriter{exceedsConnectionLimit: true}, x) == nil, hasDecisions)
+		require.NoError(t, checkOverflowMessage(&loggedWriter{}, x))
+	}
 }
