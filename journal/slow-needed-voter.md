@@ -79,8 +79,7 @@ A batch now leaves with the PREPARE only if that costs at most half an interval,
 | Cores of the median replica | 0.74, 0.77, 0.77 | 0.77, 0.69, 0.74 | 0.77, 0.72, 0.70 |
 
 So small firms gain about 5 ms, and the median of all payments nothing, because the busiest firms never shared a write. In the simulator it costs 13% more writes unless a voter is slow, and then saves 17%.
-**The adaptive margin has shown no gain,** here or in an earlier comparison. It settled at 1 to 3 ms, and at up to 14 ms in a run with slow hosts and a delayed network. It is still in the product: its removal redraws the simulator's schedules,
-and `TestManyLongTransfersMoveToPeersThatReconnectSoon` then failed with 2 moves of the 3 that it expects. Remove it once that test no longer depends on the draw.
+**The adaptive margin has shown no gain,** here or in an earlier comparison. It settled at 1 to 3 ms, and at up to 14 ms in a run with slow hosts and a delayed network. It was removed.
 
 ## Result
 

@@ -15,9 +15,6 @@ const (
 	slackDivisor = 4
 	// marginDivisor divides the interval into the time by which a batch should reach the leader before its proposal.
 	marginDivisor = 6
-	// A batch that misses its proposal adds marginStep to that time, and hitsPerMiss timely ones take that back.
-	marginStep  = time.Millisecond
-	hitsPerMiss = 8
 	// maxSharingSize is the mean size in bytes up to which the batches of a busy origin may leave with its PREPAREs.
 	// Larger ones go through relays or the batch connection, so they would save no write.
 	maxSharingSize = 1536
@@ -66,15 +63,11 @@ type Schedule struct {
 	// PREPARE, or one slack after sealAt.
 	sealAt        time.Duration
 	awaitsPrepare bool
-	// sharesWrite is set if the last announcement made a batch wait for a PREPARE. It then waits at the leader for sharingWait
-	// longer than a batch that is sealed just in time.
+	// sharesWrite is set if the last announcement made a batch wait for a PREPARE.
 	sharesWrite bool
-	sharingWait time.Duration
 	// The last partly filled batch was sealed at sealedAt. meanSize is the moving average of their sizes.
 	sealedAt time.Duration
 	meanSize int
-	// leaderDistance is that of the last announcement. extraMargin covers the delays of the timers, the link and the leader.
-	leaderDistance, extraMargin time.Duration
 
 	sealTimer, commitTimer *environment.Pacer
 }
@@ -99,42 +92,27 @@ func (s *Schedule) RecordAnnouncement(interval time.Duration, route Route, leade
 	now := s.clock.Now()
 	s.wasRegular = now-s.announcedAt < s.interval*3/2
 	s.interval = min(max(interval, 0), s.timing.GetMaxInterval())
-	s.route, s.leaderDistance = route, leaderDistance
+	s.route = route
 	s.announcedAt = now
-	s.sharesWrite, s.awaitsPrepare, s.sharingWait = false, false, 0
+	s.sharesWrite, s.awaitsPrepare = false, false
 	if route == RouteLeader || s.interval == 0 {
 		s.sealAt = now + s.interval
 		return
 	}
-	delay, prepareDelay := s.interval-s.getLeadTime()%s.interval, min(s.prepareDelay.GetMinimum(), s.interval/2)
+	// leadTime is the time from a seal to the arrival of the proposal for which it is scheduled.
+	leadTime := leaderDistance + s.interval/marginDivisor
+	delay, prepareDelay := s.interval-leadTime%s.interval, min(s.prepareDelay.GetMinimum(), s.interval/2)
 	isBusy := now-s.sealedAt < 3*s.interval
 	mayShare := route == RouteBroadcast && s.wasRegular && isBusy && s.meanSize <= maxSharingSize
 	switch sharingWait := (delay - prepareDelay + s.interval) % s.interval; {
 	case mayShare && sharingWait <= s.interval/2:
-		s.sharesWrite, s.awaitsPrepare, s.sharingWait = true, true, sharingWait
+		s.sharesWrite, s.awaitsPrepare = true, true
 		delay = prepareDelay
 	case delay > s.interval-s.getSlack() && s.sealAt > now && s.sealAt < now+s.getSlack():
 		// This announcement is early, and must not postpone the imminent batch by an interval.
 		delay = 0
 	}
 	s.sealAt = now + delay
-}
-
-// getLeadTime returns the time from a seal to the arrival of the proposal for which it is scheduled.
-func (s *Schedule) getLeadTime() time.Duration {
-	return s.leaderDistance + s.interval/marginDivisor + s.extraMargin
-}
-
-// RecordProposed adapts the margin to a proposal that has just arrived with a batch that was sealed on schedule at sealedAt.
-func (s *Schedule) RecordProposed(sealedAt time.Duration) {
-	if s.route == RouteLeader || !s.IsSteady() {
-		return
-	}
-	change := -marginStep / hitsPerMiss
-	if s.clock.Now()-sealedAt > s.getLeadTime()+s.sharingWait+s.interval/2 {
-		change = marginStep
-	}
-	s.extraMargin = min(max(s.extraMargin+change, 0), s.interval/2)
 }
 
 // RecordPrepareQueued notes that a PREPARE waits for the log.

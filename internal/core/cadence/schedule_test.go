@@ -92,31 +92,6 @@ func TestBatchIsSealedJustInTimeForAProposal(t *testing.T) {
 	}
 }
 
-func TestMarginGrowsWithMissedProposalsUpToHalfAnInterval(t *testing.T) {
-	const distance, leadTime = millisecond, 3 * millisecond
-	for name, test := range map[string]struct {
-		missCount, hitCount int
-		expected            time.Duration
-	}{
-		"no miss":            {hitCount: 100, expected: 9 * millisecond},
-		"two misses":         {missCount: 2, expected: 7 * millisecond},
-		"one miss made up":   {missCount: 2, hitCount: hitsPerMiss, expected: 8 * millisecond},
-		"every batch misses": {missCount: 100, expected: 3 * millisecond},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, clock := newSteadySchedule(RouteToLeader, distance, 500)
-			for range test.missCount {
-				s.RecordProposed(clock.now - leadTime - 2*interval)
-			}
-			for range test.hitCount {
-				s.RecordProposed(clock.now - leadTime)
-			}
-			s.RecordAnnouncement(interval, RouteToLeader, distance)
-			require.Equal(t, measureSealWait(s, clock), test.expected)
-		})
-	}
-}
-
 func TestEarlyAnnouncementDoesNotPostponeAnImminentBatch(t *testing.T) {
 	const distance = 11 * millisecond
 	s, clock := newSteadySchedule(RouteToLeader, distance, 500)

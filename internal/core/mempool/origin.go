@@ -62,8 +62,6 @@ type sealedBatch struct {
 	*Item
 	// undeliveredWeight is that of the lane when the batch was sealed.
 	undeliveredWeight int
-	// isScheduled is set from the seal of a partly filled batch until its proposal.
-	isScheduled bool
 }
 
 func (b sealedBatch) getRequestWeight() int { return int(b.Weight) - protocol.EmptyBatchWeight }
@@ -198,7 +196,6 @@ func (o *Origin) Advance() {
 			return
 		}
 		batch := o.sealBatch(count)
-		o.unordered[len(o.unordered)-1].isScheduled = true
 		o.schedule.RecordSeal(int(batch.Size))
 	}
 }
@@ -219,20 +216,6 @@ func (o *Origin) sealBatch(requestCount int) *protocol.Batch {
 	item.isRelayed = o.disseminator.SendBatch(item.Batch)
 	o.lanes.insert(item)
 	return item.Batch
-}
-
-// HandleProposal tells the schedule how long this origin's batches in block took. The block is from the leader, and need not be valid.
-func (o *Origin) HandleProposal(block *protocol.Block) {
-	for index := range block.Batches {
-		ref := &block.Batches[index]
-		if ref.Origin != o.identity.Self || len(o.unordered) == 0 {
-			continue
-		}
-		if offset := ref.Position.Number - o.unordered[0].Position.Number; offset < uint64(len(o.unordered)) && o.unordered[offset].isScheduled {
-			o.unordered[offset].isScheduled = false
-			o.schedule.RecordProposed(o.unordered[offset].receivedAt)
-		}
-	}
 }
 
 // GetSubmitTime is cadence.Schedule.GetSubmitTime.

@@ -8,9 +8,6 @@ import (
 func (i *Instance) HandleMessage(from protocol.MemberID, message protocol.Message) {
 	switch m := message.(type) {
 	case *protocol.Proposal:
-		if from == i.GetLeader() {
-			i.origin.HandleProposal(m.Block)
-		}
 		i.HandleProposal(from, m)
 	case *protocol.NextProposal:
 		i.HandleNextProposal(from, m)
