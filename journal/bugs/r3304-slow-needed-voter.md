@@ -7,3 +7,8 @@
 - **Fix.** Relays are compared with the median, awaits need lasting evidence, and the interval follows the time that commits spend in queues. [The decision](../slow-needed-voter.md) has the measurements.
 - **Tests.** `TestSaturatedNeededVoterGetsFewerBlocksAndNoBatchesToRelay`, `TestAbsentVotersCountAsReportsOfALateBatchBesideAVoterThatKeepsReporting`, `TestLeaderAwaitsEveryLaneForAMultipleOfItsCongestion`, and the scenario `slow-voter-in-every-quorum`.
 - **Open.** [On 100 machines](../time-table.md#100-voters), the 33 rejoined within 1.8 s, and the small firms waited 0.4 s at the median. The busiest firm still waits for seconds.
+
+## The busiest firm
+
+**The question for 100 machines.** In which queue do the busiest firm's payments wait while 33 voters are away: the gateway's, the session's window, the origin's credit or the leader's?
+The simulator does not show the wait once its gateway has the real one's limit of 256 requests: all firms then wait equally, 0.45 to 0.95 s. The number of voters is part of the symptom, so fewer machines cannot answer it.
