@@ -13,4 +13,4 @@ holders, which is a quarter, and the later manifest arrived 1 s after it. The le
 
 **A related test depends on its seeds.** `TestManyLongTransfersMoveToPeersThatReconnectSoon` needs three of 16 transfers to move after an outage of 50 ms, and failed with two at 64975516 and f9f4c085.
 Of 48 seeds, 17 meet its condition at 97401ff3, 26 at 1501cb15, 19 at f9f4c085 and 24 at f3e6b2a8, so moves have not become rarer. At a rate of 35 to 50%, the first 16 seeds fall short in up to one of 20 builds.
-The test is unchanged. It passes again since a later change of the batches' timing, which was not meant to fix it, and which redrew the simulator's random choices.
+It failed again when the adaptive margin of batches was removed. It now needs the same share of twice as many seeds, six of 32. That fails in about one of 70 builds at a rate of 35%, and passes at a rate of 10% in 9% of the builds in place of 21%.

@@ -77,7 +77,7 @@ func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
 
 // After so short an outage about every second transfer moves, so this test also fails if moves become rare.
 func TestManyLongTransfersMoveToPeersThatReconnectSoon(t *testing.T) {
-	const seedCount, expectedCount = 16, 3
+	const seedCount, expectedCount = 32, 6
 	t.Parallel()
 	movedCount := 0
 	for seed := uint64(0); seed < seedCount && movedCount < expectedCount; seed++ {
