@@ -11,10 +11,10 @@ The [exception for decisions](../reservation-feed.md#wrong-guesses) went by the 
 
 ## Fix
 
-That route shares the reserve of decisions. Once its body has arrived, any message but a pacs.002 gets the same 503 as before.
+The gateway reads the first 64 KiB of such a message. A pacs.002 shares the reserve of decisions, and any other gets the same 503 as before. The first fix caused [H3761](h3761-uploads-take-the-reserve-of-decisions.md).
 
 ## Cost
 
-At the limit, a refused message holds a connection of that reserve during its upload.
+At the limit, a refused message takes up to 64 KiB of memory during its upload.
 
 Test: `TestOnlyAMessageWithDecisionsPassesTheConnectionLimit`.

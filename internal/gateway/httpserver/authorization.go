@@ -50,10 +50,8 @@ func (s *Server) authorizeCall(writer *loggedWriter, request *http.Request, curr
 		return nil, refuseCaller(writer, err)
 	}
 	writer.tokenName, writer.caller = caller.TokenName, caller
-	refusal := admitConnection(writer, request)
-	writer.exceedsConnectionLimit = refusal != nil
-	if refusal != nil && !s.admitOverflowDecision(current, request) {
-		return nil, refusal
+	if err := admitConnection(writer, request); err != nil && !s.admitOverflowCall(current, request) {
+		return nil, err
 	}
 	if !caller.HasScope(current.scope) && !caller.HasScope(current.alternativeScope) {
 		return nil, newError(http.StatusForbidden, api.CodeInsufficientScope, fmt.Sprintf("token %s lacks the scope %s", caller.TokenName, current.scope))
@@ -148,8 +146,6 @@ type loggedWriter struct {
 	ctx context.Context
 	// caller is nil until the token has been accepted.
 	caller *access.Caller
-	// exceedsConnectionLimit means that the request may only carry decisions.
-	exceedsConnectionLimit bool
 	// status is 0 until the answer begins.
 	status int
 }

@@ -1,10 +1,13 @@
 package httpserver
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +16,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/httpserver/poller"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/wait"
 )
@@ -23,9 +27,9 @@ const (
 	overflowProblemDuration = 20 * time.Second
 	// Decisions may take half of the connections that the listener reserves for refusals.
 	overflowDecisionDivisor, maxOverflowDecisions = 16, 512
+	// Reads of reserved payments may take half as many again.
+	overflowStreamDivisor = 2
 )
-
-var errConnectionLimit = errors.New("the gateway is at its connection limit")
 
 // admitConnection applies the connection limit to a call that has shown a credential.
 func admitConnection(writer http.ResponseWriter, request *http.Request) error {
@@ -34,28 +38,45 @@ func admitConnection(writer http.ResponseWriter, request *http.Request) error {
 		writer.Header().Set("Connection", "close")
 	}
 	if admission == listener.Refused {
-		return api.NewOverloadedError(errConnectionLimit)
+		return api.NewOverloadedError(errors.New("the gateway is at its connection limit"))
 	}
 	return nil
 }
 
-// admitOverflowDecision reports whether to serve a request for current that the connection limit has refused. The member's
-// own waiting payments may hold every connection, while the payments of other members wait for its decisions. An ISO 20022 message
-// must also pass checkOverflowMessage, since only its body shows whether it has decisions.
-func (s *Server) admitOverflowDecision(current *route, request *http.Request) bool {
-	if current.pattern != "POST "+api.DecisionsPath && current.pattern != "POST "+api.ISO20022Path {
+// admitOverflowCall reports whether to serve a request for current that the connection limit has refused. The member's own
+// waiting payments may hold every connection, while the payments of other members wait until it has read and decided them.
+func (s *Server) admitOverflowCall(current *route, request *http.Request) bool {
+	limit := min(s.apiConnections.GetLimit()/overflowDecisionDivisor, maxOverflowDecisions)
+	count := &s.overflowDecisionCount
+	switch {
+	case current.pattern == "POST "+api.DecisionsPath:
+	case current.pattern == "POST "+api.ISO20022Path && peekMessageKind(request) == iso20022.KindDecisions:
+	case isReservedRead(current, request):
+		// A stream keeps its connection, so it must not use the share of the decisions.
+		count, limit = &s.overflowStreamCount, limit/overflowStreamDivisor
+	default:
 		return false
 	}
-	context.AfterFunc(request.Context(), func() { s.overflowDecisionCount.Add(-1) })
-	return s.overflowDecisionCount.Add(1) <= int64(min(s.apiConnections.GetLimit()/overflowDecisionDivisor, maxOverflowDecisions))
+	context.AfterFunc(request.Context(), func() { count.Add(-1) })
+	return count.Add(1) <= int64(limit)
 }
 
-// checkOverflowMessage refuses the body of x if admitOverflowDecision has admitted the request of writer, and it is no pacs.002.
-func checkOverflowMessage(writer http.ResponseWriter, x *exchange) error {
-	if logged, isLogged := writer.(*loggedWriter); isLogged && logged.exceedsConnectionLimit && !isDecisionMessage(x) {
-		return api.NewOverloadedError(errConnectionLimit)
+func isReservedRead(current *route, request *http.Request) bool {
+	if !strings.HasPrefix(current.pattern, "GET /v1/stream") {
+		return false
 	}
-	return nil
+	isReserved, _ := parseBoolean(request.URL.Query(), "reserved") // An invalid value is false.
+	return isReserved
+}
+
+// peekMessageKind reads the start of request.Body, and replaces that field so that it still returns the whole body.
+func peekMessageKind(request *http.Request) iso20022.MessageKind {
+	start, _ := io.ReadAll(io.LimitReader(request.Body, iso20022.MaxHeaderSize)) // A later read of the body fails too, or continues it.
+	request.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(bytes.NewReader(start), request.Body), request.Body}
+	return iso20022.FindMessageKind(start)
 }
 
 func registerConnectionMetrics(registry prometheus.Registerer, connections *listener.Queueing) {

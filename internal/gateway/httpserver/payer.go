@@ -122,9 +122,6 @@ func (s *Server) serveBatchRoute(ctx context.Context, current *route, x *exchang
 	writer := x.writer
 	buffer := &responseBuffer{election.Response{Header: writer.Header()}}
 	err := s.receiveRequest(ctx, current, x, func(ctx context.Context) error {
-		if err := checkOverflowMessage(writer, x); err != nil {
-			return err
-		}
 		x.writer = buffer
 		return s.routeToPayer(ctx, current, x)
 	})

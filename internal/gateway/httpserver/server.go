@@ -143,8 +143,8 @@ type Server struct {
 	streamedLines      *semaphore.Weighted
 
 	loggedDecisions loggedDecisions
-	// overflowDecisionCount counts the running requests that have called admitOverflowDecision.
-	overflowDecisionCount atomic.Int64
+	// These count the running decisions and reads of reserved payments that exceed the connection limit.
+	overflowDecisionCount, overflowStreamCount atomic.Int64
 	// knownDay is a payment.Date that the business day has reached, or 0.
 	knownDay atomic.Uint32
 }

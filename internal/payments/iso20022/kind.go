@@ -39,11 +39,13 @@ func (*kindFinder) endElement([]string, []byte, int) error { return nil }
 
 func (*kindFinder) checkText([]string, []byte, int) error { return nil }
 
+// MaxHeaderSize is the number of bytes that FindMessageKind examines.
+const MaxHeaderSize = 64 << 10
+
 // FindMessageKind returns the kind of the first message that begins in the first 64 KiB of content, or else KindPayments.
 func FindMessageKind(content []byte) MessageKind {
-	const maxHeaderSize = 64 << 10
 	var finder kindFinder
-	input := bytes.NewReader(content[:min(len(content), maxHeaderSize)])
+	input := bytes.NewReader(content[:min(len(content), MaxHeaderSize)])
 	_ = walkXML(newDocumentReader(paymentfile.NewTextReader(input)), &finder) // The reader of the kind reports invalid content.
 	return finder.kind
 }
