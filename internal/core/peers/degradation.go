@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -8,6 +9,9 @@ import (
 
 // degradedFactor is the multiple of the others' delay above which a replica is degraded. See journal/gray-failures.md.
 const degradedFactor = 3
+
+// maxComparedDelay keeps a claim from overflowing when it is multiplied by degradedFactor.
+const maxComparedDelay = math.MaxInt64 / (degradedFactor + 1)
 
 // queueingTolerance is the difference between two queueing delays that is measurement noise.
 const queueingTolerance = time.Millisecond
@@ -22,7 +26,8 @@ func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
 		if !t.canVote(peer) {
 			return 0, false
 		}
-		return min(max(peer.Status.WriteDelay, peer.Status.QueueingDelay, 0), MaxWriteDelay), true
+		// Like the own write delay, a claim counts in full, so that the fastest voter is never degraded.
+		return min(max(peer.Status.WriteDelay, peer.Status.QueueingDelay, 0), maxComparedDelay), true
 	})
 	limit := degradedFactor*others + t.committee.StatusInterval
 	if queueing, writing := t.timing.QueueingDelay(), t.timing.ownWriteDelay; !found || max(queueing, writing) <= limit {

@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +65,35 @@ func TestOnlyPersistentLossOnTheOwnLinkDegradesAReplica(t *testing.T) {
 	} {
 		table, runFor := newLossTable()
 		runFor(test.lossConditions, time.Second)
+		if isDegraded := table.GetDegradedDuration() > 0; isDegraded != test.isDegraded {
+			t.Errorf("%s: degraded is %t, expected %t", name, isDegraded, test.isDegraded)
+		}
+	}
+}
+
+func TestOnlyADiskThatIsSlowerThanAQuorumDegradesAReplica(t *testing.T) {
+	const ownWriteDelay, maxClaim = time.Minute, time.Duration(math.MaxInt64)
+	for name, test := range map[string]struct {
+		// peerWriteDelays are the claims of replicas 1 to 6.
+		peerWriteDelays [6]time.Duration
+		isDegraded      bool
+	}{
+		"only the own disk hangs":    {[6]time.Duration{}, true},
+		"one other disk hangs":       {[6]time.Duration{ownWriteDelay}, true},
+		"the other disks are slow":   {[6]time.Duration(slices.Repeat([]time.Duration{2 * MaxWriteDelay}, 6)), true},
+		"every disk hangs (M3701)":   {[6]time.Duration(slices.Repeat([]time.Duration{ownWriteDelay}, 6)), false},
+		"claims that would overflow": {[6]time.Duration{maxClaim, maxClaim / 2}, false},
+	} {
+		clock := &manualClock{now: time.Second}
+		table := NewTable(environment.Runtime{Environment: clock}, 0, fixture.NewCommittee(7))
+		for ; clock.now < 2*time.Second; clock.now += table.committee.TickInterval() {
+			for index, writeDelay := range test.peerWriteDelays {
+				peer := protocol.MemberID(index + 1)
+				table.RecordMessage(peer)
+				table.RecordStatus(peer, &protocol.Status{Voting: writeDelay < StallThreshold, WriteDelay: writeDelay, Echo: clock.now - time.Millisecond}, 0)
+			}
+			table.Tick(ownWriteDelay, 0)
+		}
 		if isDegraded := table.GetDegradedDuration() > 0; isDegraded != test.isDegraded {
 			t.Errorf("%s: degraded is %t, expected %t", name, isDegraded, test.isDegraded)
 		}
