@@ -73,7 +73,7 @@ Any member can make the ledger report deadlines for 10 minutes. Ten replicas tha
 
 A new stream read the blocks since the oldest waiting payment twice, one MiB for each round trip. That is no faster than this load makes blocks. It now scans them once and concurrently, while the feed collects later ones.
 **No gain is shown on separate machines.** Payments to ten restarted firms still expired for 7 to 8 s after the restart, and a few for 10 s, in one run. Their machines received little for the first 3 s, and then up to twice the live traffic.
-The run before the change gave about 8 s, but it lacked the busiest firm and so had half of the load. The change stays because it halves the blocks that a new stream reads.
+The run before the change gave about 8 s, but it lacked the busiest firm and so had half of the load. That scan has since been [replaced](bugs/h3305-instant-load-expires.md#payments-to-a-restarted-payee).
 
 ## What stands in the way of a p99 of 300 ms
 
