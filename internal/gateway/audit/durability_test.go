@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -214,18 +215,45 @@ func TestV050ContinuesTheNumbersOfFinishedFiles(t *testing.T) {
 	require.Equal(t, releasedPattern.MatchString(listFileNames(t, log.config.Directory)[0]), true)
 }
 
-// L3749: v0.5.0 does not see an open file, and continues the number of the last finished one.
-func TestMoveCommandOfTheManualLeavesTheLastFinishedFile(t *testing.T) {
+func runMoveCommandOfManual(t *testing.T, directory, targetDirectory string) {
+	t.Helper()
 	manual, err := os.ReadFile("../../../docs/operating/tokens.md")
 	require.NoError(t, err)
+	command := regexp.MustCompile(`cd DIR/data/audit .*DESTINATION.*`).FindString(string(manual))
+	command = strings.NewReplacer("DIR/data/audit", directory, "DESTINATION", targetDirectory).Replace(command)
+	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", command).Run())
+}
+
+// L3766: gateways that restart in the same second have files of the same name.
+func TestMoveCommandOfTheManualKeepsTheFileOfAnotherGateway(t *testing.T) {
+	targetDirectory, contents := t.TempDir(), []string{"first", "second"}
+	for _, content := range contents {
+		directory := t.TempDir()
+		for _, name := range []string{"0000000001-20200101T000001Z.jsonl", "0000000002-20200101T000002Z.jsonl"} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		}
+		runMoveCommandOfManual(t, directory, targetDirectory)
+	}
+	files, err := os.ReadDir(targetDirectory)
+	require.NoError(t, err)
+	var movedContents []string
+	for _, file := range files {
+		content, err := os.ReadFile(filepath.Join(targetDirectory, file.Name()))
+		require.NoError(t, err)
+		movedContents = append(movedContents, string(content))
+	}
+	slices.Sort(movedContents)
+	require.DeepEqual(t, movedContents, contents)
+}
+
+// L3749: v0.5.0 does not see an open file, and continues the number of the last finished one.
+func TestMoveCommandOfTheManualLeavesTheLastFinishedFile(t *testing.T) {
 	directory, targetDirectory := t.TempDir(), t.TempDir()
 	names := []string{"0000000001-20200101T000001Z.jsonl", "0000000002-20200101T000002Z.jsonl", "0000000003-20200101T000002Z.open.jsonl"}
 	for _, name := range names {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	}
-	command := regexp.MustCompile(`cd DIR/data/audit .*DESTINATION.*`).FindString(string(manual))
-	command = strings.NewReplacer("DIR/data/audit", directory, "DESTINATION", targetDirectory).Replace(command)
-	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", command).Run())
+	runMoveCommandOfManual(t, directory, targetDirectory)
 	require.DeepEqual(t, listFileNames(t, targetDirectory), names[:1])
 	require.DeepEqual(t, listFileNames(t, directory), names[1:])
 }
