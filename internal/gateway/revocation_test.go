@@ -176,6 +176,8 @@ func TestStartingGatewayLearnsOfRevocationsBeforeItAnswers(t *testing.T) {
 	standby.waitUntilReconciled(first.requireSettled(known))
 	standby.stop()
 	first.revokeToken(access.ScopePay)
+	// If the record of the revocation is ordered before the next line, only the paying gateway may disclose it.
+	cluster.refusesRevocationQueries.Store(true)
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
 	startTime := time.Now()
 	standby = startGateway(t, directory)
