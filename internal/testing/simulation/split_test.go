@@ -92,18 +92,28 @@ func TestSplitWithARestartedGroupConverges(t *testing.T) {
 	})
 }
 
+// splitAcrossLeaderChanges leaves the first group in view 1, while the others change their leader twice.
+func splitAcrossLeaderChanges(s *Simulation, groups split) {
+	s.Partition(groups.first)
+	changeLeader(s, slices.Concat(groups.middle, groups.last)...)
+	// The last group is needed for the next quorum, but is cut off before it gets the NEW-VIEW.
+	s.Drop(MatchKinds(protocol.KindNewView).SentTo(groups.last...))
+	changeLeader(s, groups.middle...)
+	s.Partition(groups.first, groups.last)
+	requireView(s, 1, groups.first...)
+}
+
+// A view can time out during the set-up, so the views of the middle and the last group vary with the seed.
+func TestSplitAcrossLeaderChangesWithRunningTimersConverges(t *testing.T) {
+	runSplitScript(t, splitAcrossLeaderChanges)
+}
+
 func TestSplitInThreeViewsConverges(t *testing.T) {
 	runSplitScript(t, func(s *Simulation, groups split) {
 		// The quorum needs each restarted leader, whose redial may outlast the next view's timeout.
 		s.FreezeViewTimers(true)
 		defer s.FreezeViewTimers(false)
-		s.Partition(groups.first)
-		changeLeader(s, slices.Concat(groups.middle, groups.last)...)
-		// The last group is needed for the next quorum, but is cut off before it gets the NEW-VIEW.
-		s.Drop(MatchKinds(protocol.KindNewView).SentTo(groups.last...))
-		changeLeader(s, groups.middle...)
-		s.Partition(groups.first, groups.last)
-		requireView(s, 1, groups.first...)
+		splitAcrossLeaderChanges(s, groups)
 		requireView(s, 3, groups.middle...)
 		for _, replica := range groups.last {
 			requireEqual(s, "the installed view in the last group", s.GetStatus(replica).View, 2)
