@@ -107,6 +107,8 @@ func TestCancellationPassesTheChecksOfItsPayment(t *testing.T) {
 		payer.waitUntilReady()
 		if cluster.directories[0].Cluster.FormatVersion < int(protocol.Version6) {
 			require.Equal(t, payer.cancelPayment(dated, http.StatusConflict, "expired_date").Status, api.StatusUnknown)
+		} else {
+			require.Equal(t, payer.cancelPayment(dated, http.StatusOK, "cancelled").Repeated, true)
 		}
 		cluster.requireTotalPaid(100)
 	})

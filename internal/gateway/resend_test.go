@@ -187,3 +187,19 @@ func TestRetryAfterACloseDoesNotShareAnEarlierFutureDate(t *testing.T) {
 		})
 	}
 }
+
+func TestRetriesWithAlternatingBusinessDaysAddBoundedBacklog(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, row := cluster.startPayer(), cluster.newDatedRow("p", "1", 0)
+	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	for _, dayOffset := range []int{0, -1, 0, -1, 0, -2} {
+		request := payer.newRequest(http.MethodPost, "/v1/payment-batches?timeout_ms=200", api.Batch{Payments: []api.Payment{row}})
+		request.Header.Set(api.BusinessDayHeader, cluster.newDatedRow("p", "1", dayOffset).Date)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.WaitUntil(t, time.Minute, "the payment is unresolved", func() bool { return payer.getStatus().UnresolvedCount > 0 })
+		require.Equal(t, response.StatusCode, http.StatusGatewayTimeout)
+	}
+	require.Equal(t, payer.getStatus().UnresolvedCount, 1)
+}

@@ -98,3 +98,32 @@ func TestCopyWithoutATokenStaysStoppedAfterA404(t *testing.T) {
 	status, _ := payer.postOnce("/v1/payments", "", late)
 	knownbug.ExpectFailure(t, "W3017", func(t testing.TB) { require.Equal(t, status, http.StatusTemporaryRedirect) })
 }
+
+func TestCopyWithoutATokenStaysStoppedAfterAFutureDate(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, early := cluster.startPayer(), cluster.newDatedPayment("early", windowDays)
+	payer.requireOutcomes("future_date", early)
+	cluster.advanceDays(windowDays)
+	payer.requireRedirect("/v1/payments", early)
+	cluster.advanceDays(1)
+	payer.requireSettled(cluster.newDatedPayment("other", 0))
+	status, _ := payer.postOnce("/v1/payments", "", early)
+	knownbug.ExpectFailure(t, "W3017", func(t testing.TB) { require.Equal(t, status, http.StatusTemporaryRedirect) })
+}
+
+func TestCopyOfAStatusChangeWithoutATokenStaysStoppedAfterALaterChange(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	sendLateCopy := func() int {
+		response := payer.sendRequest(http.MethodPut, api.GetAccountStatusPath(getAccountID(0)), api.AccountStatusRequest{Status: "open"})
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	require.Equal(t, payer.sendStatusChange(getAccountID(0), newStatusChange("blocked")), "blocked")
+	cluster.advanceDays(windowDays)
+	require.Equal(t, sendLateCopy(), http.StatusPreconditionFailed)
+	cluster.advanceDays(1)
+	payer.requireOutcomes("account_blocked", cluster.newDatedPayment("other", 0))
+	status := sendLateCopy()
+	knownbug.ExpectFailure(t, "W3017", func(t testing.TB) { require.Equal(t, status, http.StatusPreconditionFailed) })
+}
