@@ -25,8 +25,8 @@ type snapshot struct {
 	checkpoint protocol.Checkpoint
 	// capture is nil if the chunks are in the store.
 	capture *execution.Capture
-	// offeredAt is when a transient checkpoint was taken, or its vote last sent.
-	offeredAt time.Duration
+	// offeredUntil is until when a transient checkpoint is kept without a pin.
+	offeredUntil time.Duration
 }
 
 type capturePurpose uint8

@@ -45,9 +45,13 @@ func (t *transfer) recordHolder(voter protocol.MemberID, sequence protocol.Seque
 
 // isOfferedBy reports whether a pin of the transient checkpoint at sequence would reach voter while it keeps that one.
 func (t *transfer) isOfferedBy(voter protocol.MemberID, sequence protocol.Sequence) bool {
+	now := t.Runtime.Now()
+	if t.candidate != nil && t.candidate.Sequence == sequence {
+		now = t.candidateAt // The offer allows for the request of the manifest.
+	}
 	maxAge := offerTimeouts*t.Peers.Committee().BaseTimeout*3/4 - t.Peers.Timing().Distance()
 	return int(voter) < len(t.holders) && slices.ContainsFunc(t.holders[voter][:], func(vote holderVote) bool {
-		return vote.sequence == sequence && t.Runtime.Now()-vote.receivedAt < maxAge
+		return vote.sequence == sequence && now-vote.receivedAt < maxAge
 	})
 }
 
@@ -57,10 +61,10 @@ func lacksCheckpoint(table *peers.Table, peer protocol.MemberID, sequence protoc
 	return status != nil && status.Offer.Target == sequence && !status.Offer.HoldsTarget
 }
 
-// lacksTarget covers the peers whose pin has moved to the candidate, since only those that lack the target are asked for it.
+// lacksTarget covers the peers whose pin has moved to a candidate, since only those that lack the target are asked for it.
 func (t *transfer) lacksTarget(peer protocol.MemberID) bool {
 	status := t.Peers.GetPeer(peer).Status
-	return lacksCheckpoint(t.Peers, peer, t.target.Sequence) || t.candidate != nil && status != nil && status.Offer.Target == t.candidate.Sequence
+	return lacksCheckpoint(t.Peers, peer, t.target.Sequence) || status != nil && status.Offer.Target > t.target.Sequence
 }
 
 // countSources returns how many reachable voters may hold the target, how many others offer the checkpoint at
@@ -114,18 +118,26 @@ func (t *transfer) countUsefulHolders(checkpoint protocol.Checkpoint, changedSiz
 	return newHolderCount
 }
 
+// mayNeedMoreHolders holds for the round trips in which the peers have yet to say whether they hold the target. A
+// candidate that they took only afterwards would come too late for a state whose requested chunks a move discards.
+func (t *transfer) mayNeedMoreHolders() bool {
+	return !t.capturer.isIncremental && t.Runtime.Now()-t.chosenAt < 2*t.Peers.Timing().Distance()
+}
+
 // needsMoreHolders reports whether the peers should take transient checkpoints for a candidate.
 func (t *transfer) needsMoreHolders() bool { return t.countUsefulHolders(protocol.Checkpoint{}, 0) > 0 }
 
 // chooseCandidate fetches the manifest of the recent checkpoint with the most holders, if a move to it is worthwhile.
 func (t *transfer) chooseCandidate() {
-	if t.candidate != nil && t.countUsefulHolders(*t.candidate, 0) == 0 {
+	isOverdue := t.Runtime.Now()-t.candidateAt > t.Peers.Committee().BaseTimeout+t.Peers.Timing().Distance()
+	if t.candidate != nil && (isOverdue || t.countUsefulHolders(*t.candidate, 0) == 0) {
 		t.candidate = nil
 	}
 	if t.candidate != nil || !t.needsMoreHolders() {
 		return
 	}
 	mostHolders := 1
+	t.candidateAt = t.Runtime.Now()
 	for _, checkpoint := range t.recentTransients {
 		if count := t.countUsefulHolders(checkpoint, 0); count >= mostHolders && checkpoint.Sequence > t.target.Sequence {
 			t.candidate, mostHolders = &checkpoint, count

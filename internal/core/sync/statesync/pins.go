@@ -28,6 +28,12 @@ func (t *pinTable) setPin(peer protocol.MemberID, sequence protocol.Sequence) {
 	t.pins[peer] = pin{sequence: sequence, renewedAt: t.Runtime.Now()}
 }
 
+// isSuperseded reports whether peer has just pinned a later checkpoint than that at sequence.
+func (t *pinTable) isSuperseded(peer protocol.MemberID, sequence protocol.Sequence) bool {
+	p := t.pins[peer]
+	return p.sequence > sequence && t.Runtime.Now()-p.renewedAt < offerTimeouts*t.Peers.Timing().NetworkTimeout()
+}
+
 func (t *pinTable) getPin(peer protocol.MemberID) protocol.Sequence { return t.pins[peer].sequence }
 
 func (t *pinTable) isPinned(s *snapshot) bool {

@@ -117,8 +117,9 @@ func (s *StateSync) HandleCommit(block *protocol.Block) {
 
 // HandleStatus takes the demand of a member.
 func (s *StateSync) HandleStatus(from protocol.MemberID, status *protocol.Status) {
-	if status.Demand.Target > 0 {
-		s.pins.setPin(from, status.Demand.Target)
+	// A member that has asked for the manifest of a candidate names its target until that manifest has arrived.
+	if target := status.Demand.Target; target > 0 && (!s.pins.isSuperseded(from, target) || s.holdsCheckpoint(target)) {
+		s.pins.setPin(from, target)
 	}
 	s.transients.sendVote(from)
 	if s.transfer.handleClaim(status.LastCommitted) {
@@ -154,8 +155,11 @@ func (s *StateSync) GetDemand() protocol.TransferDemand { return s.transfer.getD
 // GetOffer returns what this replica can contribute to the transfer of peer.
 func (s *StateSync) GetOffer(peer protocol.MemberID) protocol.TransferOffer {
 	target := s.pins.getPin(peer)
-	held := s.findSnapshot(func(held *snapshot) bool { return held.checkpoint.Sequence == target })
-	return protocol.TransferOffer{Target: target, HoldsTarget: held != nil, OldestBase: s.capturer.oldestBase}
+	return protocol.TransferOffer{Target: target, HoldsTarget: s.holdsCheckpoint(target), OldestBase: s.capturer.oldestBase}
+}
+
+func (s *StateSync) holdsCheckpoint(sequence protocol.Sequence) bool {
+	return s.findSnapshot(func(held *snapshot) bool { return held.checkpoint.Sequence == sequence }) != nil
 }
 
 func (s *StateSync) findSnapshot(matches func(*snapshot) bool) *snapshot {

@@ -63,6 +63,8 @@ type transfer struct {
 	holders       holderTally
 	// candidate may replace the target once its manifest arrives. It is set only while download is.
 	candidate *protocol.Checkpoint
+	// candidateAt is when it was chosen.
+	candidateAt time.Duration
 	// reachedHolderCount is the most holders of a candidate in this transfer. The next needs more, which bounds their number.
 	reachedHolderCount int
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
@@ -251,7 +253,8 @@ func (t *transfer) getDemand() protocol.TransferDemand {
 	if t.target == nil {
 		return protocol.TransferDemand{NeedsCheckpoint: t.phase == phaseAwaitingTarget || t.isTransferExpected()}
 	}
-	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: t.isTargetOutdated() || t.isTargetUnavailable() || t.needsMoreHolders()}
+	needsCheckpoint := t.isTargetOutdated() || t.isTargetUnavailable() || t.mayNeedMoreHolders() || t.needsMoreHolders()
+	return protocol.TransferDemand{Target: t.target.Sequence, NeedsCheckpoint: needsCheckpoint}
 }
 
 func (t *transfer) getProgress() Progress {

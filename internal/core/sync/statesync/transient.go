@@ -92,7 +92,7 @@ func (t *transientCheckpoints) tick() {
 		t.takeCheckpoint()
 	}
 	t.snapshots = slices.DeleteFunc(t.snapshots, func(s *snapshot) bool {
-		isOffered := now-s.offeredAt < offerTimeouts*t.Peers.Timing().NetworkTimeout()
+		isOffered := now < s.offeredUntil
 		if (isOffered || t.pins.isPinned(s)) && tip.TotalBytes-s.checkpoint.TotalBytes < maxPayloadAge {
 			return false
 		}
@@ -116,13 +116,19 @@ func (t *transientCheckpoints) takeCheckpoint() {
 		// A replica that installs the checkpoint relies on a signer for the blocks below it.
 		t.Log.AfterSync(func() {
 			t.Runtime.Mark("transient_checkpoint_taken")
-			captured.offeredAt = t.Runtime.Now()
+			t.extendOffer(captured, 0)
 			t.snapshots, t.isCapturing = append(t.snapshots, captured), false
 			for peer := range t.Peers.Committee().MemberCount() {
 				t.sendVote(protocol.MemberID(peer))
 			}
 		})
 	})
+}
+
+// extendOffer keeps s for a peer at distance, which fetches its manifest from one holder before it pins it at the others.
+func (t *transientCheckpoints) extendOffer(s *snapshot, distance time.Duration) {
+	duration := offerTimeouts*t.Peers.Timing().NetworkTimeout() + 2*min(distance, t.Peers.Committee().BaseTimeout)
+	s.offeredUntil = max(s.offeredUntil, t.Runtime.Now()+duration)
 }
 
 // sendVote sends the vote on the newest checkpoint to peer, if it asks for one.
@@ -134,6 +140,6 @@ func (t *transientCheckpoints) sendVote(peer protocol.MemberID) {
 	if t.vote == nil || t.vote.Checkpoint != newest.checkpoint {
 		t.vote = t.identity.NewTransientVote(newest.checkpoint)
 	}
-	newest.offeredAt = t.Runtime.Now()
+	t.extendOffer(newest, t.Peers.GetDistance(peer))
 	t.Runtime.Send(peer, t.vote)
 }
