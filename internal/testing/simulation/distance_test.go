@@ -6,7 +6,6 @@ import (
 
 	"mirova.example/viewsync/internal/core/environment"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 )
 
 const oneWayDelay = 20 * time.Millisecond
@@ -66,20 +65,14 @@ func TestCertifiedBlocksWithoutHeadersAreFetchedTogether(t *testing.T) {
 
 // The first responses are small, because the link's capacity is not known yet.
 func TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork(t *testing.T) {
-	const requestCount, maxProbeCount = 512, 4
+	const requestCount, maxResponseCount = 512, 6
 	config := Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}
 	runScript(t, config, func(s *Simulation) {
 		missLargeRequests(s, requestCount)
-		s.WaitUntil("the link is measured", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount })
-		probeSize := s.GetReceivedBytes(3, protocol.KindHistoryResponse)
-		s.WaitUntil("3 more responses arrive", ConvergenceTimeout, func() bool { return countMarks(s, "history_backfilled") >= maxProbeCount+3 })
-		if size := s.GetReceivedBytes(3, protocol.KindHistoryResponse) - probeSize; size < 8<<20 {
-			s.Failf("3 responses held %d bytes, expected at least 8 MiB", size)
-		}
 		s.WaitForConvergence(ConvergenceTimeout)
 		s.WaitForHistory(ConvergenceTimeout)
-		if count := countMarks(s, "history_backfilled"); count > maxProbeCount+6 {
-			s.Failf("backfill took %d responses, expected at most %d probes and 3 for each 8 MiB", count, maxProbeCount)
+		if count := countMarks(s, "history_backfilled"); count < 1 || count > maxResponseCount {
+			s.Failf("backfill took %d responses, expected 1 to %d, which is 3 for each 8 MiB", count, maxResponseCount)
 		}
 	})
 }
@@ -105,11 +98,23 @@ func TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips(t *testing.T) {
 		missLargeRequests(s, requestCount)
 		s.WaitForConvergence(ConvergenceTimeout)
 		s.WaitForHistory(ConvergenceTimeout)
-		knownbug.ExpectFailure(t, "R90", func(t testing.TB) {
-			if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
-				t.Errorf("backfill took %d responses, expected 1 to 3", count)
-			}
-		})
+		if count := s.GetResult().Marks["history_backfilled"]; count < 1 || count > 3 {
+			t.Errorf("backfill took %d responses, expected 1 to 3", count)
+		}
+	})
+}
+
+// The 8 MiB alone take 34 s.
+func TestBackfillOnAThinLinkKeepsItsResponsesSmall(t *testing.T) {
+	const requestCount, minResponseCount = 256, 32
+	runSchedule(t, Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}, func(s *Simulation) {
+		s.SetResources(Resources{DownlinkRate: 2 * Megabit}, 3)
+		missLargeRequests(s, requestCount)
+		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitForHistory(time.Minute)
+		if count := countMarks(s, "history_backfilled"); count < minResponseCount {
+			s.Failf("backfill took %d responses, expected at least %d", count, minResponseCount)
+		}
 	})
 }
 

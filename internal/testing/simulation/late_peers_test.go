@@ -61,21 +61,35 @@ func countServingLatePeers(t *testing.T, seed uint64, outage time.Duration) (cou
 	return count, hasMoved
 }
 
-// The application tracks no chunk, so the transfer moves only while it has requested under a sixth of the state. Packet loss
-// decides that, so the issue counts as fixed only if every seed passes. Every transfer must end in time.
+// The application tracks no chunk, so the transfer moves only while it has requested under a sixth of the state. After an
+// outage of 300 ms, packet loss prevents that in a few transfers. The issue counts as fixed only if every seed passes, and
+// so does an outage of 2 s. Every transfer must end in time.
 func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
 	const seedCount = 16
 	t.Parallel()
 	count, _ := countServingLatePeers(t, 0, time.Hour)
 	require.Equal(t, count, 0)
-	count = 2
+	count, _ = countServingLatePeers(t, 0, 2*time.Second)
 	for seed := uint64(0); seed < seedCount && count == 2; seed++ {
 		count, _ = countServingLatePeers(t, seed, 300*time.Millisecond)
 	}
 	knownbug.ExpectFailure(t, "R1302", func(t testing.TB) { require.Equal(t, count, 2) })
 }
 
-// After so short an outage about every second transfer moves, so this test also fails if moves become rare.
+// About 19 of 20 transfers meet the condition.
+func TestPeersThatReconnectARoundTripLateServeMostLongTransfers(t *testing.T) {
+	const seedCount, expectedCount = 16, 10
+	t.Parallel()
+	servedCount := 0
+	for seed := uint64(0); seed < seedCount && servedCount < expectedCount; seed++ {
+		if count, _ := countServingLatePeers(t, seed, 2*distantDelay); count == 2 {
+			servedCount++
+		}
+	}
+	require.Equal(t, servedCount, expectedCount)
+}
+
+// After so short an outage about five of six transfers move, so this test also fails if moves become rare.
 func TestManyLongTransfersMoveToPeersThatReconnectSoon(t *testing.T) {
 	const seedCount, expectedCount = 32, 6
 	t.Parallel()

@@ -80,7 +80,8 @@ type Backfill struct {
 	tasks []*task
 	pacer *environment.Pacer
 	// isUsingDisk is set while an anchor is read or a response is stored.
-	isUsingDisk bool
+	isUsingDisk  bool
+	lastDelivery delivery
 }
 
 // New returns the backfill of config.Store, and registers its service.

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -15,8 +16,10 @@ const (
 	// A response holds what the backfill rate allows in this time plus responseRoundTrips. Its size bounds
 	// the delay that it adds to a log write.
 	minResponseTime    = 18 * time.Millisecond
-	responseRoundTrips = 3
+	responseRoundTrips = 4
 	minResponseSize    = 64 << 10
+	// maxResponseGrowth bounds a response in units of the previous one, which a shaper's burst may have let through.
+	maxResponseGrowth = 32
 )
 
 // task follows the links from its gap's end down to its target, then stores one response.
@@ -105,12 +108,37 @@ func (b *Backfill) getRate(t *task) float64 {
 	return rate
 }
 
+// delivery describes a response. transferTime is its latency without the round trip.
+type delivery struct {
+	size                     int
+	transferTime, receivedAt time.Duration
+}
+
+// getRoundTrip returns the distance to peer, which may be faulty, but at most that to a quorum.
+func (b *Backfill) getRoundTrip(peer protocol.MemberID) time.Duration {
+	timing := b.config.Peers.Timing()
+	limit := cmp.Or(timing.Distance(), timing.RoundTrip())
+	return min(cmp.Or(b.config.Peers.GetDistance(peer), limit), limit)
+}
+
+// getLinkLimit returns the bytes that the link delivers in responseTime. The scheduler's window follows whole latencies,
+// of which the round trip is most while responses are small, so it would take several responses to grow.
+func (b *Backfill) getLinkLimit(responseTime time.Duration) int {
+	c, last := &b.config, b.lastDelivery
+	limit := c.Scheduler.GetSerialRequestSize()
+	if last.size > 0 && c.Runtime.Now()-last.receivedAt < c.Peers.Timing().NetworkTimeout() {
+		growth := float64(responseTime) / float64(max(last.transferTime, responseTime/maxResponseGrowth))
+		limit = max(limit, min(int(growth*float64(last.size)), fetch.MaxSerialRequestSize))
+	}
+	return limit
+}
+
 // fetchHistory requests one response that ends at anchor.
 func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
 	c := &b.config
 	// One request is outstanding, so a response must last for longer than a round trip.
 	responseTime := minResponseTime + responseRoundTrips*c.Peers.Timing().RoundTrip()
-	sizeLimit := min(c.Scheduler.GetSerialRequestSize(), max(int(b.getRate(t)*responseTime.Seconds()), minResponseSize))
+	sizeLimit := min(b.getLinkLimit(responseTime), max(int(b.getRate(t)*responseTime.Seconds()), minResponseSize))
 	request := protocol.HistoryRequest{First: t.first, Last: anchor.Sequence, Content: t.content, SizeLimit: uint32(sizeLimit)}
 	if anchor.Sequence > t.target {
 		request.First, request.Content = t.target+1, protocol.HistoryLinks
@@ -137,6 +165,7 @@ func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
 				done(fetch.Outcome{})
 				return
 			}
+			now := c.Runtime.Now()
 			var next Anchor
 			var err error
 			c.Runtime.Submit(environment.QueueVerify, func() { next, err = verifyResponse(&request, response, anchor) }, func() {
@@ -148,6 +177,7 @@ func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
 				size := getResponseSize(response)
 				if isNeeded() {
 					isAnswered = true
+					b.lastDelivery = delivery{size: size, transferTime: now - t.progressAt - b.getRoundTrip(from), receivedAt: now}
 					b.continueTask(t, response.Blocks, next, size)
 				}
 				done(fetch.Outcome{Size: size, IsPartial: hasRoom(&request, next.Sequence, size)})
