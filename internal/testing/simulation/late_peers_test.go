@@ -153,11 +153,16 @@ func TestPeersThatReconnectDuringADownloadServeIt(t *testing.T) {
 }
 
 func TestPeersThatWithholdALaterManifestDoNotInterruptADownload(t *testing.T) {
+	const maxRequestCount = 10
 	runLossyDownload(t, func(s *Simulation, latePeers replicas) {
 		healExceptPeers(s, latePeers[:1])
 		s.Drop(MatchKinds(protocol.KindManifestResponse).SentBy(latePeers[1:]...))
 		requestedSize := s.GetSentBytes(distantRejoiner, protocol.KindManifestRequest)
+		requests := s.Record(MatchKinds(protocol.KindManifestRequest))
 		waitForSnapshots(s, 12*time.Second, 1)
+		if count := len(requests.Matched); count > maxRequestCount {
+			s.Failf("the rejoiner sent %d requests for manifests, expected at most %d", count, maxRequestCount)
+		}
 		requireEqual(s, "whether a later manifest was requested", s.GetSentBytes(distantRejoiner, protocol.KindManifestRequest) > requestedSize, true)
 		requireEqual(s, "the number of changes of target", countMarks(s, "transfer_target_has_few_holders"), 0)
 	})

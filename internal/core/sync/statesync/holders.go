@@ -55,16 +55,15 @@ func (t *transfer) isOfferedBy(voter protocol.MemberID, sequence protocol.Sequen
 	})
 }
 
-// lacksCheckpoint reports whether the last status of peer says that it does not hold the checkpoint at sequence.
+// lacksCheckpoint reports whether the last status of peer says that it does not hold the checkpoint at sequence. That
+// covers a peer whose pin has moved to a candidate, since only those that lack the target are asked for one.
 func lacksCheckpoint(table *peers.Table, peer protocol.MemberID, sequence protocol.Sequence) bool {
 	status := table.GetPeer(peer).Status
-	return status != nil && status.Offer.Target == sequence && !status.Offer.HoldsTarget
+	return status != nil && (status.Offer.Target > sequence || status.Offer.Target == sequence && !status.Offer.HoldsTarget)
 }
 
-// lacksTarget covers the peers whose pin has moved to a candidate, since only those that lack the target are asked for it.
 func (t *transfer) lacksTarget(peer protocol.MemberID) bool {
-	status := t.Peers.GetPeer(peer).Status
-	return lacksCheckpoint(t.Peers, peer, t.target.Sequence) || status != nil && status.Offer.Target > t.target.Sequence
+	return lacksCheckpoint(t.Peers, peer, t.target.Sequence)
 }
 
 // countSources returns how many reachable voters may hold the target, how many others offer the checkpoint at
@@ -129,18 +128,21 @@ func (t *transfer) needsMoreHolders() bool { return t.countUsefulHolders(protoco
 
 // chooseCandidate fetches the manifest of the recent checkpoint with the most holders, if a move to it is worthwhile.
 func (t *transfer) chooseCandidate() {
-	isOverdue := t.Runtime.Now()-t.candidateAt > t.Peers.Committee().BaseTimeout+t.Peers.Timing().Distance()
-	if t.candidate != nil && (isOverdue || t.countUsefulHolders(*t.candidate, 0) == 0) {
+	wait, timeout := t.Runtime.Now()-t.candidateAt, t.Peers.Committee().BaseTimeout+t.Peers.Timing().Distance()
+	if t.candidate != nil && wait > timeout {
+		// Requests for manifests that are withheld take the window from the chunks.
+		t.candidate, t.candidateInterval = nil, max(timeout, 4*t.candidateInterval)
+	}
+	if t.candidate != nil && t.countUsefulHolders(*t.candidate, 0) == 0 {
 		t.candidate = nil
 	}
-	if t.candidate != nil || !t.needsMoreHolders() {
+	if t.candidate != nil || wait < t.candidateInterval || !t.needsMoreHolders() {
 		return
 	}
 	mostHolders := 1
-	t.candidateAt = t.Runtime.Now()
 	for _, checkpoint := range t.recentTransients {
 		if count := t.countUsefulHolders(checkpoint, 0); count >= mostHolders && checkpoint.Sequence > t.target.Sequence {
-			t.candidate, mostHolders = &checkpoint, count
+			t.candidate, t.candidateAt, mostHolders = &checkpoint, t.Runtime.Now(), count
 		}
 	}
 	if t.candidate == nil {

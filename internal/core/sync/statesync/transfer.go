@@ -63,8 +63,8 @@ type transfer struct {
 	holders       holderTally
 	// candidate may replace the target once its manifest arrives. It is set only while download is.
 	candidate *protocol.Checkpoint
-	// candidateAt is when it was chosen.
-	candidateAt time.Duration
+	// candidateAt is when the last one was chosen. The next follows after candidateInterval, which grows with each timeout.
+	candidateAt, candidateInterval time.Duration
 	// reachedHolderCount is the most holders of a candidate in this transfer. The next needs more, which bounds their number.
 	reachedHolderCount int
 	// chosenAt is when the target was chosen or first awaited, and progressAt when data last arrived.
@@ -114,7 +114,7 @@ func (t *transfer) setTarget(next phase, target *protocol.Checkpoint, floor posi
 func (t *transfer) finish() {
 	t.setTarget(phaseIdle, nil, position{})
 	t.discardChunks()
-	t.hasSkippedGap, t.reachedHolderCount = false, 0
+	t.hasSkippedGap, t.reachedHolderCount, t.candidateInterval = false, 0, 0
 }
 
 // discardChunks returns a download to phaseAwaitingBase.
