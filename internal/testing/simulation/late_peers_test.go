@@ -153,7 +153,7 @@ func TestPeersThatReconnectDuringADownloadServeIt(t *testing.T) {
 }
 
 func TestPeersThatWithholdALaterManifestDoNotInterruptADownload(t *testing.T) {
-	const maxRequestCount = 10
+	const maxRequestCount = 5
 	runLossyDownload(t, func(s *Simulation, latePeers replicas) {
 		healExceptPeers(s, latePeers[:1])
 		s.Drop(MatchKinds(protocol.KindManifestResponse).SentBy(latePeers[1:]...))
