@@ -14,6 +14,9 @@ const (
 	maxBuildSize = 100
 )
 
+// FirstStripeClass plus an index is the Hello.Class of that connection of link.Stripes.
+const FirstStripeClass = protocol.ClassCount
+
 var processID = rand.Uint64()
 
 // Software describes a build. That of a remote end is an unverified claim.
@@ -64,7 +67,7 @@ func (h *Hello) Code(c *protocol.Codec) {
 	c.Bytes(&build, maxBuildSize)
 	if c.IsDecoding() {
 		h.Build = string(build)
-		if h.Class >= protocol.ClassCount || strings.ContainsFunc(h.Build, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		if h.Class >= FirstStripeClass+link.StripeCount || strings.ContainsFunc(h.Build, func(r rune) bool { return r <= ' ' || r > '~' }) {
 			c.Fail("hello has class %d and build %q, expected a known class and printable ASCII", h.Class, h.Build)
 		}
 	}

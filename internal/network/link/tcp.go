@@ -17,6 +17,8 @@ type TCPState struct {
 	SentSegmentCount, RetransmittedSegmentCount uint32
 	// DeliveredSegmentCount counts acknowledged segments, and wraps around.
 	DeliveredSegmentCount, InFlightSegmentCount uint32
+	// IsEstablished is false once either end has closed or reset the connection.
+	IsEstablished bool
 	// UnsentSize is the number of bytes that the kernel has accepted and not yet sent.
 	UnsentSize int
 }

@@ -21,7 +21,8 @@ func GetTCPState(tcp *net.TCPConn) (state TCPState) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			state = TCPState{
 				MinRoundTrip: time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond, RoundTrip: time.Duration(info.Rtt) * time.Microsecond,
-				TimeoutCount: int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
+				IsEstablished: info.State == unix.BPF_TCP_ESTABLISHED,
+				TimeoutCount:  int(max(info.Retransmits, info.Probes)), AcknowledgedSize: info.Bytes_acked,
 				SentSegmentCount: info.Data_segs_out, RetransmittedSegmentCount: info.Total_retrans,
 				DeliveredSegmentCount: info.Delivered, InFlightSegmentCount: info.Unacked, UnsentSize: int(info.Notsent_bytes),
 			}

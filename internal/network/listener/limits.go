@@ -38,8 +38,10 @@ type Limits struct {
 	ForwardConnections int
 	OutboxFiles        int
 	PeerHandshakes     int
-	ClientHandshakes   int
-	ClientConnections  int
+	// PeerStripes are the further connections to peers that a host without BBR needs on a lossy link.
+	PeerStripes       int
+	ClientHandshakes  int
+	ClientConnections int
 }
 
 // GetMemoryLimit returns the lowest of GOMEMLIMIT, the limit of the cgroup and the size of the machine's memory.
@@ -81,10 +83,12 @@ func divideResources(fileLimit int, memoryLimit uint64, memberCount int) Limits 
 		ForwardConnections: min(shared/16, 4096),
 		OutboxFiles:        min(shared/8, 1000),
 		PeerHandshakes:     min(shared/8, 8*memberCount),
+		PeerStripes:        min(shared/16, 8*memberCount),
 		ClientHandshakes:   min(shared/16, 1024, max(int(memoryLimit/handshakeMemoryDivisor/handshakeSize), minClientHandshakes)),
 		ClientConnections:  min(3*shared/8, max(min(max(shared/8, shared-ampleSharedFiles), 16384), 64*memberCount)),
 	}
-	remaining := shared - limits.AdminConnections - limits.ForwardConnections - limits.OutboxFiles - limits.PeerHandshakes - limits.ClientHandshakes - limits.ClientConnections
+	remaining := shared - limits.AdminConnections - limits.ForwardConnections - limits.OutboxFiles - limits.PeerHandshakes - limits.PeerStripes -
+		limits.ClientHandshakes - limits.ClientConnections
 	limits.GatewayConnections = min(remaining, max(int(memoryLimit/gatewayMemoryDivisor/connectionSize), minGatewayConnections))
 	return limits
 }

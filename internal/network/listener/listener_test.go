@@ -48,7 +48,7 @@ func TestLimitsFitEveryAcceptedFileLimit(t *testing.T) {
 		require.Equal(t, countRequiredFiles(memberCount), required)
 		for fileLimit := required; fileLimit < 1<<20; fileLimit += fileLimit / 10 {
 			l := divideResources(fileLimit, 1<<40, memberCount)
-			total := l.AdminConnections + l.GatewayConnections + l.ForwardConnections + l.OutboxFiles + l.PeerHandshakes + l.ClientHandshakes + l.ClientConnections
+			total := l.AdminConnections + l.GatewayConnections + l.ForwardConnections + l.OutboxFiles + l.PeerHandshakes + l.PeerStripes + l.ClientHandshakes + l.ClientConnections
 			if total+reservedFiles+filesPerMember*memberCount > fileLimit || l.ClientConnections < 3*memberCount || l.GatewayConnections < minGatewayConnections {
 				t.Fatalf("limits for %d files and %d members are %+v", fileLimit, memberCount, l)
 			}

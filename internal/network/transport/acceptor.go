@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 
+	"mirova.example/viewsync/internal/network/handshake"
 	"mirova.example/viewsync/internal/network/link"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
@@ -32,6 +33,10 @@ func (t *Transport) acceptSession(ctx context.Context, tcp *net.TCPConn) (*chann
 		return p != nil
 	})
 	if connection == nil {
+		return nil, nil
+	}
+	if remote.Class >= handshake.FirstStripeClass {
+		p.channels[protocol.ClassBulk].acceptStripe(stripeArrival{int(remote.Class - handshake.FirstStripeClass), connection})
 		return nil, nil
 	}
 	if p.isDialed {

@@ -28,8 +28,11 @@ type channel struct {
 
 	// readMutex is held by the reader of a session, so that reconnecting gives a peer no second one.
 	readMutex sync.Mutex
+	// handlingMutex orders the frames of a session and of its stripes.
+	handlingMutex sync.Mutex
 	// penalties outlive connections.
-	penalties tokenbucket.Bucket
+	penaltyMutex sync.Mutex
+	penalties    tokenbucket.Bucket
 }
 
 // session is one connection of a channel.
@@ -47,6 +50,7 @@ type session struct {
 	isTransferring atomic.Bool
 	isTestingPath  atomic.Bool
 	liveness       liveness
+	stripes        sessionStripes
 	lossRepair     lossRepair
 	// sampledState is the state at which the bulkPacer last measured the round trip.
 	sampledState link.TCPState
@@ -63,19 +67,21 @@ func (c *channel) replaceSession(next *session) {
 // enqueueFunc is link.Connection.Enqueue or EnqueueReliable.
 type enqueueFunc func(connection *link.Connection, payload []byte) (droppedCount int)
 
-// enqueueFrame returns the connection to flush, or nil.
-func (c *channel) enqueueFrame(payload []byte, enqueue enqueueFunc) *link.Connection {
+func (c *channel) enqueueFrame(outbox *Outbox, payload []byte, enqueue enqueueFunc) {
 	s := c.current.Load()
 	if s == nil {
 		c.statistics.droppedCount.Add(1)
-		return nil
+		return
+	}
+	c.statistics.sent.add(len(payload))
+	if c.class == protocol.ClassBulk && c.enqueueStriped(outbox, s, payload) {
+		return
 	}
 	s.hasSent.Store(true)
 	if droppedCount := enqueue(s.Connection, payload); droppedCount > 0 {
 		c.statistics.droppedCount.Add(uint64(droppedCount))
 	}
-	c.statistics.sent.add(len(payload))
-	return s.Connection
+	outbox.connections[c.class] = append(outbox.connections[c.class], s.Connection)
 }
 
 // serveSession reads s until it fails or is replaced.
@@ -93,7 +99,7 @@ func (c *channel) serveSession(ctx context.Context, s *session) {
 func (c *channel) readFrames(s *session) error {
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
-	c.penalties.Take(readClock(), penaltyLimit, connectPenalty.Seconds())
+	c.chargePenalty(connectPenalty)
 	for work := (Work{}); c.throttleReader(s, work); {
 		if !s.isConfirmed.Load() {
 			c.peer.confirmSession(s)
@@ -114,6 +120,8 @@ func (c *channel) readFrames(s *session) error {
 
 func (c *channel) handleFrame(payload []byte) (work Work) {
 	if len(payload) > 0 {
+		c.handlingMutex.Lock()
+		defer c.handlingMutex.Unlock()
 		c.statistics.received.add(len(payload))
 		var err error
 		if work, err = c.peer.transport.Handler.HandleFrame(c.peer.id, c.class, payload); err != nil {
@@ -129,7 +137,7 @@ func (c *channel) handleFrame(payload []byte) (work Work) {
 func (c *channel) throttleReader(s *session, work Work) bool {
 	t, now := c.peer.transport, readClock()
 	shareDelay := t.shares.charge(now, t.epochs.Load().Latest().VoterCount(), c.peer.id, c.class, work)
-	if delay := max(c.penalties.GetWait(now, penaltyLimit), shareDelay); delay > 0 {
+	if delay := max(c.chargePenalty(0), shareDelay); delay > 0 {
 		c.statistics.throttledTime.Add(int64(delay))
 		return sleepUnlessClosed(delay, s.closed)
 	}
@@ -141,5 +149,14 @@ func (c *channel) rejectFrame(cause error) {
 	c.peer.warnings.Do(func() {
 		c.peer.transport.Logger.Warn("peer sent an invalid frame", "peer", c.peer.id, "class", ClassNames[c.class], "cause", cause)
 	})
-	c.penalties.Take(readClock(), penaltyLimit, invalidFramePenalty.Seconds())
+	c.chargePenalty(invalidFramePenalty)
+}
+
+// chargePenalty returns for how long all penalties suspend reading.
+func (c *channel) chargePenalty(penalty time.Duration) time.Duration {
+	c.penaltyMutex.Lock()
+	defer c.penaltyMutex.Unlock()
+	now := readClock()
+	c.penalties.Take(now, penaltyLimit, penalty.Seconds())
+	return c.penalties.GetWait(now, penaltyLimit)
 }

@@ -39,7 +39,7 @@ func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 		if c.class == protocol.ClassControl {
 			p.path.update(p.loss.GetRate(), state)
 		}
-		c.repairLoss(s, state)
+		c.repairLoss(ctx, s, state)
 		c.checkSilence(s, state)
 		if isInLongBackoff(p.transport.tickInterval, state) {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })

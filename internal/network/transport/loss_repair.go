@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"time"
 
 	"mirova.example/viewsync/internal/network/link"
@@ -31,9 +32,9 @@ const (
 
 // pathMonitor decides whether the path to a peer loses packets although it has spare capacity.
 type pathMonitor struct {
-	// hasRandomLoss is the result of the last update.
-	hasRandomLoss bool
-	averageLoss   float64
+	// isCongested and hasRandomLoss are the results of the last update.
+	isCongested, hasRandomLoss bool
+	averageLoss                float64
 	// lossTicks and suspendedTicks count down. repairedTicks counts from the last suspension, which had backoffTicks.
 	lossTicks, suspendedTicks, repairedTicks, backoffTicks int
 }
@@ -42,13 +43,13 @@ type pathMonitor struct {
 func (m *pathMonitor) update(loss protocol.LossRate, control link.TCPState) {
 	m.averageLoss += (float64(loss) - m.averageLoss) / lossAverageTicks
 	m.lossTicks, m.suspendedTicks = max(m.lossTicks-1, 0), max(m.suspendedTicks-1, 0)
-	isCongested := control.RoundTrip > control.MinRoundTrip*5/4+queueTolerance || m.averageLoss > float64(maxRandomLoss)
+	m.isCongested = control.RoundTrip > control.MinRoundTrip*5/4+queueTolerance || m.averageLoss > float64(maxRandomLoss)
 	switch {
-	case isCongested && m.hasRandomLoss:
+	case m.isCongested && m.hasRandomLoss:
 		// The repair may be the cause.
 		m.backoffTicks = min(max(2*m.backoffTicks, minSuspensionTicks), maxSuspensionTicks)
 		m.lossTicks, m.suspendedTicks, m.repairedTicks = 0, m.backoffTicks, 0
-	case isCongested:
+	case m.isCongested:
 		m.lossTicks = 0
 	case loss > 0:
 		m.lossTicks = lossMemoryTicks
@@ -70,8 +71,8 @@ type lossRepair struct {
 	backlogTicks int
 }
 
-// repairLoss runs once per tick. It keeps random loss on a distant path from delaying s, and from lowering its rate.
-func (c *channel) repairLoss(s *session, state link.TCPState) {
+// repairLoss runs once per tick. It keeps random loss from delaying s, and from lowering its rate.
+func (c *channel) repairLoss(ctx context.Context, s *session, state link.TCPState) {
 	p, t, r := c.peer, c.peer.transport, &s.lossRepair
 	if !r.isDistant && state.MinRoundTrip >= minRepairedRoundTrip && s.isConfirmed.Load() {
 		// Only the sender sees its losses, so the receiver listens in any case.
@@ -94,5 +95,9 @@ func (c *channel) repairLoss(s *session, state link.TCPState) {
 	}
 	if needsRepair && r.backlogTicks >= backlogTicks && s.RestartBBR() {
 		r.backlogTicks = 0
+	}
+	isLimitedByLoss := s.GetBBRError() != nil && r.backlogTicks >= backlogTicks && state.RetransmittedSegmentCount > 0 && !p.path.isCongested
+	if isLimitedByLoss && c.class == protocol.ClassBulk && p.acceptsStripes() {
+		t.startExclusiveTask(&s.stripes.isSending, func() { c.sendOverStripes(ctx, s) })
 	}
 }

@@ -14,27 +14,34 @@ import (
 	"mirova.example/viewsync/internal/testing/require"
 )
 
-// A stream of 600 KB/s loses about six packets in each round trip, so over TCP alone nearly every frame waits for a retransmission.
-func TestFramesOnADistantLossyLinkWaitForNoRetransmission(t *testing.T) {
-	if !network.EnterTestNamespace(t) {
-		return
-	}
-	const (
-		port, roundTrip, frameSize, frameInterval = 1000, 400 * time.Millisecond, 6000, 10 * time.Millisecond
-		expectedCount                             = 200
-	)
+// newLossyPair returns two replicas that are not started, in the namespace of the test.
+func newLossyPair(t *testing.T, conditions network.Conditions) (dialer, acceptor *testReplica) {
+	const port = 1000
 	firewall, err := network.NewFirewall(t.Context(), []uint16{port, port})
 	require.NoError(t, err)
 	require.NoError(t, firewall.PrepareConditions(t.Context()))
-	err = firewall.SetConditions(t.Context(), 1, network.Conditions{RoundTrip: roundTrip, LossPercent: 3})
+	err = firewall.SetConditions(t.Context(), 1, conditions)
 	if errors.Is(err, os.ErrPermission) {
 		t.Skip(err)
 	}
 	require.NoError(t, err)
 	addresses := []string{firewall.GetAddress(network.Link{From: 1, To: 0}).String(), firewall.GetAddress(network.Link{From: 0, To: 1}).String()}
 	committee := newTestCluster(len(addresses))
-	sender := newTestReplica(t, committee, 0, addresses, openListener(t, addresses[0]))
-	receiver := newTestReplica(t, committee, 1, addresses, openListener(t, addresses[1]))
+	dialer = newTestReplica(t, committee, 0, addresses, openListener(t, addresses[0]))
+	acceptor = newTestReplica(t, committee, 1, addresses, openListener(t, addresses[1]))
+	return dialer, acceptor
+}
+
+// A stream of 600 KB/s loses about six packets in each round trip, so over TCP alone nearly every frame waits for a retransmission.
+func TestFramesOnADistantLossyLinkWaitForNoRetransmission(t *testing.T) {
+	if !network.EnterTestNamespace(t) {
+		return
+	}
+	const (
+		roundTrip, frameSize, frameInterval = 400 * time.Millisecond, 6000, 10 * time.Millisecond
+		expectedCount                       = 200
+	)
+	sender, receiver := newLossyPair(t, network.Conditions{RoundTrip: roundTrip, LossPercent: 3})
 	// timelyCount is the number of the latest frames that have each taken less than a round trip.
 	var timelyCount atomic.Int64
 	receiver.onFrame = func(frame testFrame) error {

@@ -63,7 +63,9 @@ func (t *Transport) GetStatistics(peer protocol.MemberID, class protocol.Class) 
 func (t *Transport) GetReception(peer protocol.MemberID, class protocol.Class) (size, drainedSize uint64) {
 	if peers := t.listPeers(); int(peer) < len(peers) {
 		if s := peers[peer].channels[class].current.Load(); s != nil {
-			return s.GetReception()
+			size, drainedSize = s.GetReception()
+			stripedSize, stripedDrainedSize := s.stripes.getReception()
+			return size + stripedSize, drainedSize + stripedDrainedSize
 		}
 	}
 	return 0, 0

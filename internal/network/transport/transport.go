@@ -67,6 +67,8 @@ type Transport struct {
 	bbrMonitor bbrMonitor
 	// mirrorBudget is shared by the mirrors of all sessions.
 	mirrorBudget mirror.Budget
+	// stripeCount is the number of reserved connections of stripes, in both directions.
+	stripeCount atomic.Int64
 }
 
 // New returns a Transport in the genesis epoch that has no connection until Run.
@@ -154,10 +156,7 @@ func (t *Transport) enqueueFrame(outbox *Outbox, to protocol.MemberID, class pro
 	if selected == nil {
 		return
 	}
-	connection := selected.enqueueFrame(payload, enqueue)
-	if connection != nil {
-		outbox.connections[selected.class] = append(outbox.connections[selected.class], connection)
-	}
+	selected.enqueueFrame(outbox, payload, enqueue)
 }
 
 // IsEmpty reports whether Flush has nothing to do.

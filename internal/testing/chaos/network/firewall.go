@@ -43,11 +43,13 @@ func EnableLoopback(ctx context.Context) error {
 	return runCommand(ctx, "", "ip", "link", "set", "lo", "up")
 }
 
-// SetCongestionControl selects the TCP congestion control of later connections in the namespace.
+// SetCongestionControl selects the TCP congestion control of later connections in the namespace. With the prefix
+// "lock ", no socket can select another.
 func SetCongestionControl(ctx context.Context, algorithm string) error {
 	// Dialers use the first route, and acceptors the second.
 	for _, prefix := range []string{"127.0.0.0/8", "127.0.0.1/32"} {
-		if err := runCommand(ctx, "", "ip", "route", "replace", "local", prefix, "dev", "lo", "table", "local", "src", "127.0.0.1", "congctl", algorithm); err != nil {
+		arguments := []string{"route", "replace", "local", prefix, "dev", "lo", "table", "local", "src", "127.0.0.1", "congctl"}
+		if err := runCommand(ctx, "", "ip", append(arguments, strings.Fields(algorithm)...)...); err != nil {
 			return err
 		}
 	}
