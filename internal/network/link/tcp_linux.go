@@ -12,8 +12,8 @@ import (
 // queue, from which stale frames can still be dropped.
 const maxUnsentSize = 128 << 10
 
-// minStartupGain is a pacing gain, in 256ths, that BBR exceeds only in its startup phase.
-const minStartupGain = 2 * 256
+// steadyWindowGain, in 256ths, is the gain of BBR's window in its steady state, and in no other.
+const steadyWindowGain = 2 * 256
 
 // GetTCPState returns the state of tcp, which is zero once it is closed.
 func GetTCPState(tcp *net.TCPConn) (state TCPState) {
@@ -47,12 +47,18 @@ func selectBBR(tcp *net.TCPConn) (err error) {
 	return os.NewSyscallError("setsockopt TCP_CONGESTION", err)
 }
 
-// restartBBR reports whether BBR had ended its startup phase on tcp, and has been reset to it. The kernel resets an
-// algorithm only when it replaces another, and every process may select Reno.
+// restartBBR reports whether BBR was in its steady state on tcp, and has been reset to its startup phase. The kernel
+// resets an algorithm only when it replaces another, and every process may select Reno.
 func restartBBR(tcp *net.TCPConn) (isRestarted bool) {
 	inspectSocket(tcp, func(descriptor int) {
-		info, err := unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
-		isRestarted = err == nil && info.Pacing_gain > 0 && info.Pacing_gain < minStartupGain &&
+		bbr, bbrErr := unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if bbrErr != nil || err != nil || bbr.Cwnd_gain != steadyWindowGain {
+			return
+		}
+		// The startup begins with the current window, which must not be one that BBR has reduced for a round trip.
+		pathSize := float64(uint64(bbr.Bw_hi)<<32|uint64(bbr.Bw_lo)) * (time.Duration(bbr.Min_rtt) * time.Microsecond).Seconds()
+		isRestarted = float64(info.Snd_cwnd)*float64(info.Snd_mss) >= pathSize &&
 			unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") == nil
 	})
 	return isRestarted && selectBBR(tcp) == nil

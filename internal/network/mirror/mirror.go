@@ -47,7 +47,7 @@ type Mirror struct {
 	input      inputBuffer
 
 	hasOutput, needsProbe chan struct{}
-	hasResponse           atomic.Bool
+	hasResponse, hasShard atomic.Bool
 	isCopying             atomic.Bool
 	// remainingTicks belongs to the caller of Tick.
 	remainingTicks int
@@ -116,15 +116,18 @@ func (m *Mirror) Run(closed <-chan struct{}) {
 	}
 }
 
-// Tick must be called periodically. Output is copied while isNeeded is true and the remote end responds to probes.
-func (m *Mirror) Tick(isNeeded bool) {
+// Tick must be called periodically. Output is copied while shouldCopy is true and the remote end responds to probes.
+func (m *Mirror) Tick(shouldProbe, shouldCopy bool) {
 	if m.remainingTicks = max(m.remainingTicks-1, 0); m.hasResponse.Swap(false) {
 		m.remainingTicks = responseTicks
 	}
-	if m.isCopying.Store(isNeeded && m.remainingTicks > 0); isNeeded {
+	if m.isCopying.Store(shouldCopy && m.remainingTicks > 0); shouldProbe {
 		wait.Notify(m.needsProbe)
 	}
 }
+
+// HasReceivedShard reports whether the remote end has ever copied its output.
+func (m *Mirror) HasReceivedShard() bool { return m.hasShard.Load() }
 
 // CopyOutput implements link.Mirror.
 func (m *Mirror) CopyOutput(offset uint64, data []byte) {
@@ -175,6 +178,7 @@ func (m *Mirror) receiveDatagrams() {
 		switch h, shard, isValid := parseDatagram(buffer[:size], m.receiveMAC); {
 		case !isValid:
 		case h.groupSize > 0:
+			m.hasShard.Store(true)
 			if m.input.addShard(h, shard) {
 				m.connection.NotifyReader()
 			}

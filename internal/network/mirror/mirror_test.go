@@ -105,7 +105,7 @@ func (p *testPath) startCopying(t *testing.T) *Mirror {
 	startMirror(t, p.receiver, false)
 	m := startMirror(t, p.sender, true)
 	require.WaitUntil(t, testTimeout, "a probe gets a response", func() bool {
-		m.Tick(true)
+		m.Tick(true, true)
 		return m.isCopying.Load()
 	})
 	return m
@@ -134,7 +134,7 @@ func TestFramesArriveOnceWhileTCPStallsAndDatagramsAreLost(t *testing.T) {
 	for _, size := range []int{1, 100, 5000, 30_000, 2} {
 		p.transferFrame(t, size)
 	}
-	m.Tick(false)
+	m.Tick(false, false)
 	p.tcpGate.Unlock()
 	p.transferFrame(t, 200)
 }
@@ -167,7 +167,7 @@ func TestNoCopyIsSentToAnEndWithoutAMirror(t *testing.T) {
 	p := newTestPath(t)
 	m := startMirror(t, p.sender, true)
 	require.WaitUntil(t, testTimeout, "probes have left", func() bool {
-		m.Tick(true)
+		m.Tick(true, true)
 		p.transferFrame(t, 100)
 		return p.probeCount.Load() > responseTicks
 	})

@@ -40,7 +40,7 @@ func (p *peer) checkLiveness(ctx context.Context) (acknowledgedSize uint64) {
 			p.path.update(p.loss.GetRate(), state)
 		}
 		c.repairLoss(ctx, s, state)
-		c.checkSilence(s, state)
+		c.checkSilence(ctx, s, state)
 		if isInLongBackoff(p.transport.tickInterval, state) {
 			p.transport.startExclusiveTask(&s.isTestingPath, func() { c.abortIfPathWorks(ctx, s, state) })
 		}
@@ -72,11 +72,14 @@ func (s *session) measureTransfer(state link.TCPState) {
 	s.liveness.transferTicks = max(s.liveness.transferTicks-1, 0)
 }
 
-func (c *channel) checkSilence(s *session, state link.TCPState) {
+func (c *channel) checkSilence(ctx context.Context, s *session, state link.TCPState) {
 	if receivedSize := s.ReceivedSize(); receivedSize != s.liveness.receivedSize || !s.isReading.Load() {
 		s.liveness.receivedSize, s.liveness.silentTicks = receivedSize, 0
 		if s.isStalled.Swap(false) {
 			c.peer.notifyDialers() // The other classes do not dial while control is stalled.
+			if p := c.peer; c.class == protocol.ClassControl {
+				p.transport.startExclusiveTask(&p.path.isProbing, func() { p.measureRoundTrip(ctx) })
+			}
 		}
 		return
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // newLossyPair returns two replicas that are not started, in the namespace of the test.
-func newLossyPair(t *testing.T, conditions network.Conditions) (dialer, acceptor *testReplica) {
+func newLossyPair(t *testing.T, conditions network.Conditions) (dialer, acceptor *testReplica, firewall *network.Firewall) {
 	const port = 1000
 	firewall, err := network.NewFirewall(t.Context(), []uint16{port, port})
 	require.NoError(t, err)
@@ -29,7 +29,7 @@ func newLossyPair(t *testing.T, conditions network.Conditions) (dialer, acceptor
 	committee := newTestCluster(len(addresses))
 	dialer = newTestReplica(t, committee, 0, addresses, openListener(t, addresses[0]))
 	acceptor = newTestReplica(t, committee, 1, addresses, openListener(t, addresses[1]))
-	return dialer, acceptor
+	return dialer, acceptor, firewall
 }
 
 // A stream of 600 KB/s loses about six packets in each round trip, so over TCP alone nearly every frame waits for a retransmission.
@@ -41,7 +41,7 @@ func TestFramesOnADistantLossyLinkWaitForNoRetransmission(t *testing.T) {
 		roundTrip, frameSize, frameInterval = 400 * time.Millisecond, 6000, 10 * time.Millisecond
 		expectedCount                       = 200
 	)
-	sender, receiver := newLossyPair(t, network.Conditions{RoundTrip: roundTrip, LossPercent: 3})
+	sender, receiver, _ := newLossyPair(t, network.Conditions{RoundTrip: roundTrip, LossPercent: 3})
 	// timelyCount is the number of the latest frames that have each taken less than a round trip.
 	var timelyCount atomic.Int64
 	receiver.onFrame = func(frame testFrame) error {
@@ -61,6 +61,31 @@ func TestFramesOnADistantLossyLinkWaitForNoRetransmission(t *testing.T) {
 		payload := make([]byte, frameSize)
 		binary.BigEndian.PutUint64(payload, uint64(readClock()))
 		sender.sendFrame(1, protocol.ClassBatch, payload)
+	}
+}
+
+// The connections outlast the outage, and the kernel keeps their lowest round trip.
+func TestBothEndsLearnThatAnOutageHasLengthenedTheRoute(t *testing.T) {
+	if !network.EnterTestNamespace(t) {
+		return
+	}
+	const roundTrip = 600 * time.Millisecond
+	dialer, acceptor, firewall := newLossyPair(t, network.Conditions{RoundTrip: 2 * time.Millisecond})
+	replicas := []*testReplica{dialer, acceptor}
+	startMesh(t, replicas)
+	getControl := func(r *testReplica) *session { return r.listPeers()[1-r.Self].getControl().current.Load() }
+	require.NoError(t, firewall.SetCuts(t.Context(), network.Cuts{{From: 0, To: 1}: true, {From: 1, To: 0}: true}))
+	require.NoError(t, firewall.SetConditions(t.Context(), 1, network.Conditions{RoundTrip: roundTrip}))
+	for _, r := range replicas {
+		s := getControl(r)
+		require.WaitUntil(t, testTimeout, "the outage is noticed", func() bool { return s == nil || getControl(r) != s || s.isStalled.Load() })
+	}
+	require.NoError(t, firewall.SetCuts(t.Context(), nil))
+	for _, r := range replicas {
+		require.WaitUntil(t, 20*time.Second, "the connection has a mirror", func() bool {
+			s := getControl(r)
+			return s != nil && s.lossRepair.isDistant.Load()
+		})
 	}
 }
 
@@ -94,6 +119,23 @@ func TestOnlyLossWithoutCongestionIsRepaired(t *testing.T) {
 	}
 }
 
+func TestDistanceFollowsARouteThatAnOutageHasChanged(t *testing.T) {
+	var monitor pathMonitor
+	requireDistance := func(smoothed, expected time.Duration) {
+		t.Helper()
+		monitor.update(0, link.TCPState{MinRoundTrip: time.Millisecond, RoundTrip: smoothed * time.Millisecond})
+		require.Equal(t, monitor.distance, expected*time.Millisecond)
+	}
+	requireDistance(50, 1)
+	monitor.probedRoundTrip.Store(int64(250 * time.Millisecond))
+	requireDistance(100, 250)
+	requireDistance(260, 250)
+	requireDistance(255, 250)
+	// The probe has met a queue.
+	requireDistance(20, 20)
+	requireDistance(260, 20)
+}
+
 func TestRepairThatFillsTheLinkBecomesRare(t *testing.T) {
 	const tickCount, fillTicks = 6000, 10
 	var monitor pathMonitor
@@ -101,11 +143,13 @@ func TestRepairThatFillsTheLinkBecomesRare(t *testing.T) {
 	for range tickCount {
 		control := idlePath
 		if runLength >= fillTicks {
-			control, runLength = queuedPath, 0
+			control = queuedPath
 		}
 		if monitor.update(protocol.LossPercent, control); monitor.hasRandomLoss {
 			repairedCount++
 			runLength++
+		} else {
+			runLength = 0
 		}
 	}
 	if repairedCount == 0 || repairedCount > tickCount/25 {

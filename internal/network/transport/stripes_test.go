@@ -56,7 +56,7 @@ func TestSenderWithoutBBRSpreadsResponsesOverSeveralLossyConnections(t *testing.
 	}
 	const responseSize = 128 << 10
 	require.NoError(t, network.SetCongestionControl(t.Context(), "lock reno"))
-	receiver, sender := newLossyPair(t, network.Conditions{RoundTrip: 60 * time.Millisecond, LossPercent: 2})
+	receiver, sender, _ := newLossyPair(t, network.Conditions{RoundTrip: 60 * time.Millisecond, LossPercent: 2})
 	startMesh(t, []*testReplica{receiver, sender})
 	require.WaitUntil(t, testTimeout, "the stripes are open", func() bool {
 		transferResponse(t, sender, receiver, responseSize)
