@@ -28,12 +28,6 @@ func startClientWithoutFaults(t *testing.T, options Options) (context.Context, *
 	return ctx, c
 }
 
-func newBatchRequest(rows ...Payment) *apiRequest {
-	request := newRequest(http.MethodPost, "/v1/payment-batches", map[string]any{"payments": rows})
-	request.header.Set(batchSequenceHeader, "0")
-	return request
-}
-
 func TestNewSubmissionOfABatchIgnoresTheRefusalOfALateCopy(t *testing.T) {
 	t.Parallel()
 	ctx, c := startClientWithoutFaults(t, Options{})

@@ -49,6 +49,8 @@ type client struct {
 	fencingToken string
 	streamCursor string
 	nameCount    int
+	// workloadCount counts the completed workloads.
+	workloadCount int
 	// nextDuplicate is the next result of swapDuplicate, or the zero value before its first call.
 	nextDuplicate Payment
 	// programError is the result of the latest client program. A fault can cause it, so it only explains a later failure.
@@ -74,7 +76,7 @@ func (c *client) run(ctx context.Context, firstIndex int) error {
 	defer cancel()
 	runFirstWorkload := c.kind.workloads[firstIndex%len(c.kind.workloads)]
 	runFirstWorkload(c, firstContext)
-	for c.faultPhase.Err() == nil {
+	for c.workloadCount = 1; c.faultPhase.Err() == nil; c.workloadCount++ {
 		runWorkload := drawElement(c.random, c.kind.workloads)
 		runWorkload(c, c.faultPhase)
 		sleepFor(c.faultPhase, drawDuration(c.random, retryDelay))

@@ -61,7 +61,8 @@ func NewPythonClient(scriptPath string) ClientKind {
 	payWithShortTimeout := func(c *client, ctx context.Context) {
 		const shortTimeout = 50 * time.Millisecond
 		// Random faults let only about one cancellation in 15 operations overtake its payment, so a slow run may have none.
-		if c.proxy.holdNextRequestOnce() {
+		if c.workloadCount == 0 {
+			c.proxy.holdNextRequest(c.faultPhase.Done())
 			c.runPythonExample(ctx, scriptPath, c.drawPayment(), shortTimeout)
 		}
 		timeout := drawElement(c.random, []time.Duration{shortTimeout, dayLength})

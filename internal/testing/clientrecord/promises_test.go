@@ -29,6 +29,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			if builds == (Builds{}) {
 				options.Clients = append(options.Clients, slices.Repeat([]ClientKind{ISO20022Client}, (*clientsFlag+2)/3)...)
 			}
+			options.Clients = append(options.Clients, ListRareCaseClients()...)
 			runSeeds(t, options, func(t *testing.T, record *Record) {
 				result := checkPromises(t, record)
 				if !builds.Upgrades {

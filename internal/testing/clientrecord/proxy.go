@@ -31,8 +31,8 @@ const (
 	actionHold
 	// actionDuplicate forwards the request, and delivers a copy later.
 	actionDuplicate
-	// actionHoldToEnd is actionHold until the end of the fault phase.
-	actionHoldToEnd
+	// actionHoldUntilRelease is actionHold until the client's signal.
+	actionHoldUntilRelease
 )
 
 // faultyActions is the distribution of actions for a request that changes the ledger.
@@ -50,8 +50,8 @@ type proxy struct {
 	random    *rand.Rand
 	operation string
 	gateway   int
-	// holdsNextRequest selects actionHoldToEnd for one request. hasHeldRequest means that it has been set.
-	holdsNextRequest, hasHeldRequest bool
+	// nextRelease is the argument of holdNextRequest, until that request arrives.
+	nextRelease <-chan struct{}
 }
 
 func startProxy(environment *environment, random *rand.Rand) *proxy {
@@ -78,13 +78,11 @@ func (p *proxy) setGateway(gateway int) {
 	p.gateway = gateway
 }
 
-// holdNextRequestOnce selects actionHoldToEnd for the next request, and reports whether this is its first call.
-func (p *proxy) holdNextRequestOnce() bool {
+// holdNextRequest makes the proxy respond to the next request with an error of its own, and deliver it once release is closed.
+func (p *proxy) holdNextRequest(release <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.holdsNextRequest = !p.hasHeldRequest
-	p.hasHeldRequest = true
-	return p.holdsNextRequest
+	p.nextRelease = release
 }
 
 func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -96,7 +94,8 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		SendTime: p.recorder.getTime(), Method: request.Method, URL: request.RequestURI,
 		RequestHeader: request.Header.Clone(), RequestBody: string(body),
 	}
-	switch p.routeRequest(&exchange) {
+	action, release := p.routeRequest(&exchange)
+	switch action {
 	case actionForward:
 		writeResponse(writer, p.deliverRequest(exchange))
 	case actionDropResponse:
@@ -105,9 +104,9 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case actionHold:
 		p.holdRequest(exchange)
 		http.Error(writer, "the proxy has failed", p.drawErrorStatus())
-	case actionHoldToEnd:
+	case actionHoldUntilRelease:
 		p.heldCopies.Go(func() {
-			<-p.faultPhase.Done()
+			<-release
 			p.deliverRequest(exchange)
 		})
 		http.Error(writer, "the proxy has failed", http.StatusGatewayTimeout)
@@ -118,7 +117,7 @@ func (p *proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // routeRequest sets the operation and the gateway of exchange, and draws its fault.
-func (p *proxy) routeRequest(exchange *Exchange) proxyAction {
+func (p *proxy) routeRequest(exchange *Exchange) (_ proxyAction, release <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasFaults := p.faultPhase.Err() == nil
@@ -127,14 +126,14 @@ func (p *proxy) routeRequest(exchange *Exchange) proxyAction {
 	}
 	exchange.Operation = p.operation
 	exchange.Gateway = p.gateway
-	if p.holdsNextRequest {
-		p.holdsNextRequest = false
-		return actionHoldToEnd
+	if p.nextRelease != nil {
+		release, p.nextRelease = p.nextRelease, nil
+		return actionHoldUntilRelease, release
 	}
 	if !hasFaults || exchange.Method == http.MethodGet && p.random.IntN(4) > 0 {
-		return actionForward
+		return actionForward, nil
 	}
-	return drawElement(p.random, faultyActions)
+	return drawElement(p.random, faultyActions), nil
 }
 
 // drawErrorStatus includes statuses that would mean a refusal if a gateway had sent them.
