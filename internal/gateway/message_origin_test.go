@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -40,6 +41,54 @@ func TestStatusRequestMayNameAMessageThatHasRepeatedThePayment(t *testing.T) {
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
 	payer.requireReport("", formatMessageWithUETR("without-quorum", "tx", isoUETR), "tx ACSC repeated")
 	cluster.requireTotalPaid(100)
+}
+
+func (c *caller) requireMessageTimeout(parameters, message string) {
+	c.t.Helper()
+	response := c.sendRequest(http.MethodPost, api.ISO20022Path+"?timeout_ms=1000"+parameters, message)
+	defer response.Body.Close()
+	c.readValidResponse(response)
+	require.Equal(c.t, response.StatusCode, http.StatusGatewayTimeout)
+}
+
+func (c *caller) waitForSettledStatus(messageID string) {
+	c.t.Helper()
+	require.WaitUntil(c.t, 10*time.Second, "a pacs.028 about the message "+messageID+" gets ACSC", func() bool {
+		response := c.sendRequest(http.MethodPost, api.ISO20022Path, formatStatusRequestOf(messageID, transactionElement))
+		defer response.Body.Close()
+		return summarizeReport(c.t, c.readValidResponse(response)) == "tx ACSC"
+	})
+}
+
+// M3763
+func TestStatusRequestMayNameAMessageThatHasJoinedAPendingPayment(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	cluster.withholdPayment("tx")
+	payer.requireMessageTimeout("", formatMessageWithUETR("first", "tx", isoUETR))
+	cluster.waitForRequests(1)
+	payer.requireMessageTimeout("", formatMessageWithUETR("joined", "tx", isoUETR))
+	cluster.setScript(nil)
+	cluster.releaseWithheld()
+	payer.waitForSettledStatus("first")
+	payer.waitForSettledStatus("joined")
+	payer.requireReport("", formatStatusRequestOf("never-sent", transactionElement), mismatchReport)
+	cluster.requireTotalPaid(100)
+}
+
+// M3763
+func TestStatusRequestMayNameAMessageThatHasRepeatedAReservedPayment(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer := cluster.startManualPayee(), cluster.startPayer()
+	instant := formatElement("INST", "PmtTpInf", "LclInstrm", "Cd") + formatElement(time.Now().Format(time.RFC3339), "AccptncDtTm")
+	message, parameters := formatTransferMessage(formatTransaction("tx", instant)), fmt.Sprint("&instant_timeout_ms=", longDeadline.Milliseconds())
+	payer.requireMessageTimeout(parameters, message)
+	reservation := payee.waitForReservation("tx")
+	payer.requireMessageTimeout(parameters, strings.Replace(message, "<MsgId>m<", "<MsgId>resent<", 1))
+	payee.decidePayment(reservation, true, "")
+	payer.waitForSettledStatus("m")
+	payer.waitForSettledStatus("resent")
+	payer.requireReport("", formatStatusRequestOf("never-sent", transactionElement), mismatchReport)
 }
 
 func TestEachTransactionOfALargeMessageHasAnOriginRecord(t *testing.T) {

@@ -101,6 +101,7 @@ func (c *completer) completeRequests(requests []*sentRequest) (failure error) {
 	for _, request := range requests {
 		c.completed <- request
 		c.queue.resolveOperations(request.operations)
+		c.queueJoinedOrigins(request.operations)
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type operation struct {
 	// isFinished means that the outcome is final. finished, unless it is nil, is closed then.
 	isFinished bool
 	finished   chan struct{}
+	// joinedMessageIDs holds the MsgIds of other messages that have joined the operation. The mutex of the queue guards it until isResolved.
+	joinedMessageIDs []string
 	// original is held from the addition of a return until it is resolved.
 	original *returnedPayment
 

@@ -64,6 +64,32 @@ func (d *dispatcher) appendOriginRecords(operations []*operation, instructions [
 	return append(operations, d.queue.addTakenRecords(rows)...), instructions
 }
 
+// addJoinedMessage notes the message of attempt, whose request has joined the operation. The caller holds the mutex of the queue.
+func (o *operation) addJoinedMessage(attempt *Attempt) {
+	ownID, joinedID := o.getMessageID(), attempt.MessageIDs[o.subjects[0].Text]
+	// A payment without an origin record of its own matches every message.
+	if ownID != "" && joinedID != "" && joinedID != ownID && len(o.joinedMessageIDs) < maxOrigins-1 && !slices.Contains(o.joinedMessageIDs, joinedID) {
+		o.joinedMessageIDs = append(o.joinedMessageIDs, joinedID)
+	}
+}
+
+// queueJoinedOrigins adds an origin record for each message that has joined one of resolved. No request waits for these
+// records, because that of such a message may have ended.
+func (c *completer) queueJoinedOrigins(resolved []*operation) {
+	var rows []Row
+	for _, current := range resolved {
+		if len(current.joinedMessageIDs) == 0 || !current.mayExecute() || c.config.GetVersion() < payment.CancellationVersion {
+			continue
+		}
+		for _, messageID := range current.joinedMessageIDs {
+			rows = append(rows, newRecordRow(c.encodeRefusal(newOriginRecord(current.record.Instruction, messageID, current.date))))
+		}
+	}
+	if len(rows) > 0 {
+		c.queue.prependGroup(rows)
+	}
+}
+
 // listUnknownOrigins returns the record of each of origins whose payment has origin records, but none of that message. With
 // omitsFull, it leaves out a payment that has maxOrigins.
 func (t *Term) listUnknownOrigins(ctx context.Context, origins []Origin, omitsFull bool) (unknown []payment.Refusal, _ error) {
@@ -107,6 +133,27 @@ func (t *Term) RecordRepeatedOrigins(ctx context.Context, subjects []payment.Sub
 	}
 	if unknown, err := t.listUnknownOrigins(ctx, origins, true); err == nil {
 		_ = t.orderRecords(ctx, unknown)
+	}
+}
+
+// recordReservedOrigins calls RecordRepeatedOrigins for the rows that repeat a reserved payment, because their request may end before the decision.
+func (t *Term) recordReservedOrigins(ctx context.Context, rows []Row, outcomes []Outcome, attempt *Attempt) {
+	if attempt.MessageIDs == nil {
+		return
+	}
+	var subjects []payment.Subject
+	var messageIDs []string
+	for index, outcome := range outcomes {
+		if outcome.State != StateRepeated || !outcome.Record.IsReserved() {
+			continue
+		}
+		if subject := rows[index].subjects[0]; attempt.MessageIDs[subject.Text] != "" {
+			subjects = append(subjects, subject)
+			messageIDs = append(messageIDs, attempt.MessageIDs[subject.Text])
+		}
+	}
+	if len(subjects) > 0 {
+		t.RecordRepeatedOrigins(ctx, subjects, messageIDs)
 	}
 }
 

@@ -112,6 +112,7 @@ func (q *queue) tryAddGroup(added *group, rows []Row, newRole role) (operations 
 			operations[index] = q.addOperation(added, &rows[index], newRole)
 		} else {
 			added.sharesSubject = true
+			operations[index].addJoinedMessage(&added.attempt)
 		}
 	}
 	added.element = q.groups.PushBack(added)

@@ -37,6 +37,7 @@ func (t *Term) SubmitSegment(ctx context.Context, rows []Row, attempt *Attempt) 
 	if stale, isStale := errors.AsType[*StaleError](err); isStale && attempt.NeedsPin {
 		return nil, t.issuePin(ctx, stale)
 	}
+	t.recordReservedOrigins(ctx, rows, outcomes, attempt)
 	return outcomes, markUnlessRefused(err)
 }
 
