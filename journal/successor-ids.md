@@ -77,5 +77,5 @@ to each fenced 404 of a member with a replica.
 - Under protocol version 5, a resend in the second between the motion and the gateway's poll. Only an ordered read before each payment could close that, and version 6 does.
 - An undated payment from before the window that is resent with a date while the index of undated payments is incomplete. Waiting would stop every payment of the successor for as long as an old block is offline, and promise 6 requires the same request.
 - A resend or a cursor that reaches the new gateway before the motion. No fix exists: the gateway's inputs equal those of a run in which the motion never comes, and there the account is another member's and the cursor its own. The resend is rejected and pays nothing.
-- A payment that was still reserved in the last block of a removed voter or observer gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks.
+- A payment that was still reserved in the last block of a removed member gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks ([M3765](bugs/m3765-reserved-when-the-payer-left.md)).
 - A cursor that is unread across two reassignments gets the payments of its own member and of the last owner, and not those of the owner in between. The ledger stores only the last owner.

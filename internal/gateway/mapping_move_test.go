@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -85,4 +86,17 @@ func TestReturnDebitsTheAccountThatReceivedAPaymentToAHiddenSettlementIBAN(t *te
 			require.Equal(t, bank.getBalance(germanIBAN), "0.00")
 		})
 	}
+}
+
+func TestReturnFromANamedCustomerDebitsTheCurrentSettlementAccount(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	bank, payer := cluster.startBankWithSettlementIBAN(germanIBAN), cluster.startPayer()
+	payer.requireSettled(api.Payment{ID: "funds", Debtor: getAccountID(0), Creditor: germanIBAN, Amount: "5"})
+	payer.requireSettled(newPayment("original", "1"))
+	bank.setSettlementAccount(germanBankCode, getAccountID(1))
+	returned := newReturn("r", "1", api.Original{ID: "original"})
+	returned.Debtor = payment.NewIBAN("DE", "370400440000000001")
+	bank.requireOutcomes("settled", returned)
+	formerBalance := bank.getBalance(germanIBAN)
+	knownbug.ExpectFailure(t, "M3764", func(t testing.TB) { require.Equal(t, formerBalance, "5.00") })
 }
