@@ -173,3 +173,17 @@ func TestSettlementAccountExcludesOtherAccountsUnderItsCode(t *testing.T) {
 	payer.requireReason(plain, payment.ReasonWrongEnvelopeKey)
 	require.Equal(t, payee.execute(encodeRead(britishIBAN)).Balance, 10)
 }
+
+// The client record can bound a participant's reservations only from above, so it relies on this test for the exact limit.
+func TestParticipantIsRefusedOnlyAbove256Reservations(t *testing.T) {
+	h, voter, participant, _ := newParticipantHarness(t)
+	voter.requireReason(encodeMemberPayment(0, firstParticipant, 1000), payment.ReasonNone)
+	h.openSession(2, 1).claimFence().requireReason(payment.AppendSetAcceptance(nil, payment.AcceptanceManual), payment.ReasonNone)
+	transfer := encodePayment(payment.Transfer{
+		Debtor: "1024", Creditor: getGeneratedID(1), Amount: 1, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(h.block.Time.Add(7 * time.Second)),
+	})
+	for range 256 {
+		participant.requireReason(transfer, payment.ReasonReserved)
+	}
+	participant.requireReason(transfer, payment.ReasonReservationLimit)
+}

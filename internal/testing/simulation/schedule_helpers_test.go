@@ -14,6 +14,7 @@ func runSchedule(t *testing.T, config Config, script func(*Simulation)) {
 	t.Helper()
 	t.Parallel()
 	config.Seed = uint64(max(*scriptSeed, 0))
+	config.NeedsPreciseTime = config.NeedsPreciseTime || isPreciseTimeSubtest(t)
 	if *scriptTrace {
 		config.Trace = os.Stdout
 	}
