@@ -146,3 +146,46 @@ A wrong guess was that a view change under starvation strands a request until a 
 The stored schedule failed, with a ratio of 2.18, as soon as new clusters began with version 6. That changes every digest, and no rule of ordering. Of 60 consecutive seeds, 27 show the open bug R15
 under v0.5.0 and 26 under version 6, so the schedule had passed only by its seed. It now names version 5, which also limits the version that its replicas activate, and repeats the trace of v0.5.0. An independent check found that the limit was missing at first, so that the run moved to version 6 by itself.
 Another found that this seed skips the comparison of the p99 in both releases, because its control is too slow, so its pass is no evidence about R15. `p99_slow_uplink_second_seed` stays the expected failure of R15, under version 6.
+
+## Changes from v0.4.0 to v0.5.0
+
+A model that wrote none of these changes reviewed those that had no independent check. A verdict is from reading unless it names a run.
+
+| Change | Verdict |
+|---|---|
+| The split in three views: frozen timers in its set-up (15477a77) | The old test was wrong: in 20 of 200 runs with seven replicas, a view timed out and two groups ended in view 6. But those splits were no longer tested. Restored as `TestSplitAcrossLeaderChangesWithRunningTimersConverges`; those 200 runs and 24 with 31 replicas converge in 1.5 s |
+| Precise block time is off in the simulator (d196974e, R2055) | Weaker. With it forced on, all 388 tests of the simulator and the search pass, and the distant voter votes in 68 to 89 of 100 samples at 2% loss. The five failures did not recur at e9ed53c2 either, where the tests of random seeds and two large sizes were skipped. `TestLinkFaultsWithPreciseTime` and the distant voter's test keep the mode covered |
+| The retries of a batch: test deleted (a30b5035) | Weaker; it had since been restored with its bound |
+| The in-memory fences: 35 tests deleted or renamed (f861cc85) | Most tested deleted mechanisms, or have a successor under another name. The late forwarded call is now `TestLateCopyFromAStoppedStandbyDoesNotExecuteAfterNotFound`, and the model lost the exemption whose test was deleted. **H180 had no test of its case;** restored through the API, and passes |
+| The expected failure of W2001 became a passing test (7440a9f0) | Weaker; `TestDatedIDDoesNotPayAgainAfterTheWindow` has restored it |
+| The client record: a `future_date` and a status change fence for one window (47735b5a) | **Weaker,** with the system. Restored as two expected failures of [W3017](bugs/w3017-conditions-of-the-promises.md) |
+| The client record: `invalid_amount` of v0.4.0, and W61 (fb2d06cf, 2bc4ac3e) | As strict. Both apply only before the upgrade's end, and the first still needs a requested cancellation |
+| The client record: `reservation_limit` (58142a68) | The old check was wrong, but the new one accepts a refusal below the limit, and no test had that limit. `TestParticipantIsRefusedOnlyAbove256Reservations` now has; passes |
+| The stored schedules (93f6c466, 8eea99b9, 9678b278) | `rejoin_2_mbit` and `p99_slow_uplink` are no evidence, since other seeds fail. Their bugs keep expected failures with the original bounds |
+| The headroom for a rejoin (6563c7de to 65d9553d) | Weaker. The test now outlasts the reserves, and a voter at half speed is an expected failure of R2049 |
+| The lowest admission (18baad50) | Stricter: the system must carry more |
+| The onset of loss: a later rise of the rate (55e47b6f) | The test is unchanged. At one failure in 300 seeds, over a quarter of all changes to the timing will fail its 100 |
+| Five loads fail above 23 (55e47b6f) | Stricter: they had no bound but the expected failure at 10, which stays |
+| `liars-flood-at-peak`: 700,000 a second, from 1,000,000 (f648e442) | Kept, and not run. Both exceed the peak of at most 535,000 on one machine. It is a measurement, and no evidence for its 40% |
+| `ci-lossy-link` (f68e392b) | New, so nothing got weaker. With one cell and a lag of 2 s, it is no evidence about R601 |
+| The upgrade scenarios start from v0.4.0 (8687abec) | As strict: the steps are the same, and a test requires that older releases are refused |
+| W19 and H120 (0bd3d79c) | The remainder has since got an expected failure, with a lead of 20 hours |
+| The participants' scenario (966eb8e0, 0d663708) | As strict by default: each stream is still checked, and the phases are shorter only if payments are over 4 s apart |
+| The test of `--peer` (29a9eff8) | As strict: without the occupied port, the replica no longer needs the flag |
+
+## Changes after v0.5.0
+
+The same review read every removed or changed line in existing tests and scenarios, up to aad2091e. Those not listed follow a changed interface or rule, or are stricter.
+
+| Change | Verdict |
+|---|---|
+| The expected failure of H2040 overwrote the file of `TestOnlySurplusConnectionsUseTheRateLimitOfHandshakes` (784deb89) | **Lost by accident.** Restored; passes |
+| A cancellation after the window was not checked under version 6 (5f0d19cd) | Weaker. It must now repeat `cancelled`; passes |
+| Moves of long transfers: 6 of 32 seeds, from 3 of 16, after a failure (62d80128) | It needs the same share, but tolerates more chance at rates above 20%. The fix of R1302 has since raised the rate to five in six, by its author's count |
+| `TestRepairThatFillsTheLinkBecomesRare`: the queue lasts until the repair stops (aad2091e) | The old form fails, because a queue of one tick no longer counts as congestion. It was wrong to let a full link drain while the repair went on. The bound is unchanged |
+| The backfill at a distance (529bd6fa) | Stricter: the bounds from before R90 |
+| The late peers: an outage of 2 s comes first, and ends the test (df5ca875) | As strict, with the new test of at least ten seeds at 300 ms |
+| Absent voters as reports of a late batch (9ff25406) | The rule changed on purpose. The three old cases remain, with six reports in place of one |
+| The tokens' load accepts unknown outcomes (0fb72c07) | As strict: one for each sender, and it now compares IDs in place of counts |
+| The loop's meter counts deferred charges; the sealer's test of polling is deleted | Both follow their mechanisms. New tests bound the deferral and the age of the owners |
+| The expected failures of W4 and W251 (56649d94) | Each moved to the gateway, where its fix is |

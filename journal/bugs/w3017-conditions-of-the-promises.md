@@ -33,6 +33,9 @@ The record of a cancellation's 409 `future_date` expired before the payment's da
 | Refuse every request without a token | It breaks each plain HTTP caller. Redirecting each to an address with a token doubles its round trips, and breaks those that follow no redirect |
 | Tell the copy from a new request | [Both have the same bytes](w1-payment-after-not-found.md#what-no-gateway-can-decide), and the new one must pay |
 
+A payment's `future_date` and a status change fence such a copy for only one window too. Their expected failures are `TestCopyWithoutATokenStaysStoppedAfterAFutureDate` and
+`TestCopyOfAStatusChangeWithoutATokenStaysStoppedAfterALaterChange`.
+
 A caller avoids it by sending the fencing token, as `paymentclient` does, or a date, since a copy with an expired date is refused.
 
 ## A member signs false returns
