@@ -16,6 +16,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 | Links are masked | [W1790](bugs/w1790-link-shows-a-block.md) |
 | A deadline may be 70 s after block time | [W3014](bugs/w3014-deadlines-and-block-time.md) |
 | A new owner releases inherited reservations, and the ledger those whose record has expired | [H3206](bugs/h3206-inherited-reservation.md) |
+| A payment or cancellation whose debtor belongs to a former member gets `duplicate_id`, and uses up no ID | [W3003](bugs/w3003-successor-pays-again.md) |
 | A reassignment stops the new owner's paying session | [W3003](successor-ids.md) |
 
 ## Gateways of v0.5.0 keep running

@@ -24,7 +24,8 @@ const (
 	// ReasonInsufficientFunds means that the amount exceeds the debtor's balance.
 	ReasonInsufficientFunds
 	// ReasonDuplicateID from a gateway means that the member has used the payment ID or the UETR with other
-	// content. The ledger gives it only to a funding or defunding, if another settlement agent has used one.
+	// content. The ledger gives it only to a funding or defunding, if another settlement agent has used one,
+	// and from version 6 to a payment whose debtor belongs to a former member, which may have used one.
 	ReasonDuplicateID
 	// ReasonAccountExists means that the account to open exists.
 	ReasonAccountExists

@@ -24,12 +24,16 @@ import (
 // reassignAccounts retires member 0 in the ledger, which runs version, and gives its accounts to member 2. No epoch shows
 // the removal, so a gateway learns of it only from startSuccessor or addPredecessor.
 func (c *scriptedCluster) reassignAccounts(version protocol.Version) {
+	c.retirePayer(version)
+	c.ledger.ApplyMotion(application.Context{Time: c.chain.GetTime()}, application.Motion{"reassign-accounts", "0", "2"})
+}
+
+func (c *scriptedCluster) retirePayer(version protocol.Version) {
 	epoch := application.Epoch{Version: int(version), MemberCount: replicaCount, RetiredMembers: []int{0}}
 	for _, key := range c.directories[0].Cluster.ToProtocol().ClientKeys {
 		epoch.Keys = append(epoch.Keys, application.Key{Member: int(key.Member)})
 	}
 	c.ledger.BeginEpoch(epoch)
-	c.ledger.ApplyMotion(application.Context{Time: c.chain.GetTime()}, application.Motion{"reassign-accounts", "0", "2"})
 }
 
 // addPredecessor tells the gateway that member 0 has left after block lastSequence.
@@ -74,7 +78,25 @@ func TestResendWithALaterDateWaitsForTheIndexOfAPredecessor(t *testing.T) {
 	cluster.requireTotalPaid(200)
 }
 
-func TestNewGatewayDoesNotRejectASettledPaymentBeforeTheMotion(t *testing.T) {
+func TestResendBetweenTheRemovalAndTheMotionHasAnUnknownOutcome(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	former, undated, dated, unsent := cluster.startPayer(), newPayment("undated", "1"), cluster.newDatedPayment("dated", 0), newPayment("unsent", "1")
+	former.requireOutcomes("settled settled", undated, dated)
+	former.stop()
+	cluster.retirePayer(protocol.MaxVersion)
+	successor, lastSequence := cluster.startGateway(2), cluster.chain.GetLastSequence()
+	for _, resent := range []api.Payment{undated, dated, unsent} {
+		require.Equal(t, successor.submitPayment(resent, http.StatusConflict).Status, api.StatusUnknown)
+		require.Equal(t, successor.cancelPayment(resent, http.StatusConflict, "duplicate_id").Status, api.StatusUnknown)
+	}
+	foreign := api.Payment{ID: "foreign", Debtor: getAccountID(1), Creditor: getAccountID(2), Amount: "1"}
+	successor.requireOutcomes("not_authorized settled", foreign, newSuccessorPayment("own"))
+	successor.addPredecessor(lastSequence)
+	cluster.reassignAccounts(protocol.MaxVersion)
+	successor.requireOutcomes("repeated repeated settled", undated, dated, unsent)
+}
+
+func TestNewGatewayDoesNotRejectASettledPaymentBeforeTheRemoval(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	former, early, late := cluster.startPayer(), newPayment("early", "1"), newPayment("late", "1")
 	former.requireOutcomes("settled settled", early, late)

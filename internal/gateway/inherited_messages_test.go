@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
@@ -52,13 +50,9 @@ func TestRefusedMessageIsRecordedWithoutWaitingForTheIndexOfAPredecessor(t *test
 	old.UETR = isoUETR
 	cluster.missingSequence.Store(uint64(cluster.startPayer().requireSettled(old).Sequence))
 	cluster.advanceDays(windowDays + 1)
-	successor, own := cluster.startSuccessor(), newSuccessorPayment("tx")
-	own.Date = payment.GetDate(cluster.chain.GetTime()).String()
-	require.WaitUntil(t, time.Minute, "a dated payment settles", func() bool {
-		return successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=1000", own, new(api.Outcome)) == nil
-	})
-	message := strings.Replace(formatMessageWithUETR("refused", "tx", isoUETR), "<Dbtr>", formatElement(own.Date, "IntrBkSttlmDt")+"<Dbtr>", 1)
-	successor.requireReport("", message, "tx PDNG AM05 duplicate_id")
+	successor := cluster.startSuccessor()
+	// The gateway that has refused the message may have been another one, whose index is complete.
+	require.NoError(t, successor.client.SendWithRetries(t.Context(), api.NewConflictsRequest([]api.MessageConflict{{MessageID: "refused", UETR: isoUETR}})))
 	cluster.missingSequence.Store(0)
 	uetrElement := formatElement(isoUETR, "OrgnlUETR")
 	successor.requireReport("", formatStatusRequestOf("refused", uetrElement), "PDNG NARR mismatch")

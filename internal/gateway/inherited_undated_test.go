@@ -62,22 +62,24 @@ func TestSuccessorNeedsOnlyTheOldBlocksWithUndatedPayments(t *testing.T) {
 	cluster.startSuccessor().requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
 }
 
-func TestOnlyADatedPaymentBypassesAnOfflineUndatedPaymentOfAPredecessor(t *testing.T) {
+// W3003
+func TestResendThatGainsADateWaitsForAnOfflineUndatedPaymentOfAPredecessor(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	old := newPayment("old", "1")
-	cluster.missingSequence.Store(uint64(cluster.startPayer().requireSettled(old).Sequence))
+	former, old := cluster.startPayer(), newPayment("old", "1")
+	cluster.missingSequence.Store(uint64(former.requireSettled(old).Sequence))
 	cluster.advanceDays(windowDays + 1)
-	successor := cluster.startSuccessor()
-	dated := newSuccessorPayment("dated")
-	dated.Date = cluster.chain.GetTime().Format(time.DateOnly)
-	require.WaitUntil(t, time.Minute, "a dated payment settles", func() bool {
-		var outcome api.Outcome
-		err := successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=1000", dated, &outcome)
-		return err == nil && outcome.Status == payment.StatusSettled
-	})
-	successor.requireError(http.MethodPost, "/v1/payments?timeout_ms=1000", old, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "undated payments of former member 0")
+	// The index of the window then needs no offline block.
+	former.requireSettled(cluster.newDatedPayment("recent", 0))
+	former.stop()
+	cluster.reassignAccounts(protocol.MaxVersion)
+	successor, dated := cluster.startSuccessor(), cluster.newDatedPayment("old", 0)
+	// An earlier build let a dated payment go ahead after 10 s.
+	for _, timeout := range []string{"10500", "1000"} {
+		successor.requireError(http.MethodPost, "/v1/payments?timeout_ms="+timeout, dated, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "undated payments of former member 0")
+	}
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Repeated, true)
+	successor.requireOutcomes("duplicate_id settled", dated, cluster.newDatedPayment("new", 0))
 }
 
 // W3741

@@ -103,7 +103,13 @@ func TestEachTransactionOfALargeMessageHasAnOriginRecord(t *testing.T) {
 	payer.requireReport("", formatStatusRequestOf("never-sent", transactionElement), mismatchReport)
 }
 
-// The gateway never learns the MsgId of a payment that it gets as JSON, as from viewsync submit.
+func TestSuccessorGivesNoOutcomeOfItsPredecessorToAnUnseenMessage(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	cluster.startPayer().requireReport("", formatPublicMessage("first", "tx", isoUETR), "tx ACSC")
+	cluster.startSuccessor().requireReport("", formatStatusRequestOf("never-sent", transactionElement), "tx PDNG NARR former")
+}
+
+// The gateway never learns the MsgId of a payment that a program sends as JSON without api.MessageIDsHeader.
 func TestStatusRequestTellsAnUnseenMessageFromAPaymentWithoutAMessage(t *testing.T) {
 	payer := newScriptedCluster(t).startPayer()
 	payer.requireSettled(newPaymentOfTransaction("tx", "1"))

@@ -26,6 +26,12 @@
   Tests: `internal/gateway/inherited_undated_test.go`.
 - **A resend with a later date** settled again while the index of the window was incomplete. It now [waits like any other payment](../successor-ids.md#while-the-index-is-built), which costs a successor its dated payments
   for the whole build, also on the days after the removal. `TestResendWithALaterDateWaitsForTheIndexOfAPredecessor` was expected to fail. Another test required the exemption, and now requires the wait.
+- **An undated payment that gained a date** settled again while the index of undated payments was incomplete, because dated payments waited for that only 10 s. They now wait like any other,
+  so an offline block with an undated record of the predecessor stops all of a new successor's payments, with an error that names it. An exemption for the successor's own accounts was rejected: a bank code can be
+  mapped to such an account, and the same firm has none. Test: `TestResendThatGainsADateWaitsForAnOfflineUndatedPaymentOfAPredecessor`, which replaces one that required the exemption.
+- **A resend between the removal and the motion** was finally rejected as `not_authorized`, and a cancellation succeeded, although the payment had settled. The successor's own record then hid the predecessor's for good.
+  In protocol version 6, the ledger gives `duplicate_id` to both if the debtor belongs to a former member. That reason uses up no ID, has the status `unknown`, and is known to gateways of v0.5.0.
+  A check in the gateway would have needed the owner of every debtor. Test: `TestResendBetweenTheRemovalAndTheMotionHasAnUnknownOutcome`.
 - **Open: the index of undated payments needs its blocks again after a lost disk, and after a key rotation while the gateway is stopped.** An independent check suspected the second, and four real replicas showed it:
   undated payments got 504 and fenced lookups 503 until the files were back, and the resend then got its first outcome. A gateway that ran during the rotation kept its index, also after a kill 20 s later.
   [The design](../successor-ids.md#undated-payments) says why neither has a small fix. Expected failures: `TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline` and

@@ -84,4 +84,10 @@ Tests: `internal/gateway/message_origin_test.go`, whose first was expected to fa
 
 **No fix exists** for a payment that a program sent as JSON or through a gateway of v0.5.0, because no upgraded gateway ever saw a `MsgId` for it. A request that names the payment's own message and one that names an
 unseen message then differ only in a value that nothing stores, and the first must get the outcome. Expected failure: `TestStatusRequestTellsAnUnseenMessageFromAPaymentWithoutAMessage`.
-For the files of `submit` a fix is left to try: it could send each `MsgId` in a header, which a gateway of v0.5.0 ignores. A successor does not use the origin records of its predecessors. A payment also lacks its record if a later one of its request had an outdated envelope, which stops the session.
+A payment also lacks its record if a later one of its request had an outdated envelope, which stops the session.
+
+**The files of `submit`** now have origin records. Each batch names its messages in the header `Viewsync-Message-Ids`, which a gateway of v0.5.0 ignores and a standby forwards, and which any program may send.
+A request after the batch was rejected, because a pacs.028 matters most when `submit` has died before its outcomes. An XML file no longer uses the payment stream, whose lines have no header, so only one of its batches is in flight.
+A batch also ends once its `MsgId`s take 2 KiB. Test: `TestStatusRequestTellsAnUnseenMessageFromASubmittedOne`.
+
+**A predecessor's payments** need no origin record. A request gets their outcome only by UETR, which identifies a payment whatever its message, and otherwise `PDNG` (`TestSuccessorGivesNoOutcomeOfItsPredecessorToAnUnseenMessage`).

@@ -33,24 +33,21 @@ func (t *Term) findInheritedHolders(ctx context.Context, rows []Row) error {
 // tryFindInheritedHolders is findInheritedHolders that waits for no index, and reports whether it has succeeded.
 func (t *Term) tryFindInheritedHolders(ctx context.Context, rows []Row) bool {
 	for _, index := range t.config.Predecessors.ListUnexpired(t.GetCutoff()) {
-		needsIndex := slices.ContainsFunc(rows, func(row Row) bool { return row.needsIndex(index) })
-		if needsIndex && !index.IsComplete() {
+		if !index.IsComplete() && slices.ContainsFunc(rows, func(row Row) bool { return row.mayBeInherited() }) {
 			return false
 		}
 	}
 	return t.findInheritedHolders(ctx, rows) == nil
 }
 
-func (r *Row) needsIndex(index *incomingindex.Index) bool {
-	return r.kind == payment.KindTransfer && !r.isLiquidity && !index.CanBypass(r.date)
-}
+func (r *Row) mayBeInherited() bool { return r.kind == payment.KindTransfer && !r.isLiquidity }
 
 func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index, rows []Row, cutoff payment.Date) error {
 	var subjects []payment.Subject
 	var subjectRows []*Row
 	for offset := range rows {
 		row := &rows[offset]
-		if !row.needsIndex(index) {
+		if !row.mayBeInherited() {
 			continue
 		}
 		for _, subject := range row.subjects {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -121,11 +120,11 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	submitted := &transfers{payments: make([]api.Payment, len(statuses)), isBatch: true}
 	for index := range statuses {
 		submitted.payments[index] = statuses[index].reported.ToAPI(s.Currency)
+		submitted.messageIDs = append(submitted.messageIDs, statuses[index].reported.Original.MessageID)
 	}
 	if err := submitted.parseRows(s.Currency, false); err != nil {
 		return nil, err
 	}
-	x.attempt.MessageIDs = mapMessageIDs(submitted.ids, statuses)
 	outcomes, err := s.executeBatch(ctx, x, submitted, releaseDecodedBytes)
 	for index := range outcomes {
 		statuses[index].outcome = iso20022.NewOutcome(&outcomes[index])
@@ -133,18 +132,8 @@ func (s *Server) executePaymentMessages(ctx context.Context, x *exchange) ([]tra
 	if err != nil {
 		return nil, err
 	}
-	recordRepeatedOrigins(ctx, x, statuses, outcomes)
 	conflicts := paymentfile.ListMessageConflicts(outcomes, func(index int) *paymentfile.Payment { return &statuses[index].reported })
 	return statuses, s.recordMessageConflicts(ctx, x, conflicts)
-}
-
-// mapMessageIDs returns dispatch.Attempt.MessageIDs. Of the transactions with one ID, the first executes.
-func mapMessageIDs(paymentIDs []string, statuses []transactionStatus) map[string]string {
-	messageIDs := make(map[string]string, len(statuses))
-	for index, paymentID := range slices.Backward(paymentIDs) {
-		messageIDs[paymentID] = statuses[index].reported.Original.MessageID
-	}
-	return messageIDs
 }
 
 // checkSavedIDs applies the checks that viewsync submit makes before it sends a file.

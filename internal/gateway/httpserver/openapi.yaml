@@ -92,6 +92,7 @@ paths:
         - $ref: "#/components/parameters/redirectFence"
         - $ref: "#/components/parameters/pinnedDay"
         - $ref: "#/components/parameters/batchSequence"
+        - $ref: "#/components/parameters/messageIDs"
         - name: instant_timeout_ms
           in: query
           description: Unless it is 0, a payment with LclInstrm/Cd INST and no XpryDtTm requires acceptance until this long after its AccptncDtTm. With 0, such a payment is refused.
@@ -865,6 +866,13 @@ components:
         With Viewsync-Fence, send 0 in the first attempt of a batch. If an error has this header, copy it to the
         later attempts of that batch only. Its refused rows then stay refused.
       schema: {type: string, example: "0"}
+    messageIDs:
+      name: Viewsync-Message-Ids
+      in: header
+      description: |
+        The ISO 20022 message of each payment, as COUNT:MSGID for each run of payments, with commas between them. Escape each
+        MsgId like a query parameter. A pacs.028 that names another message then does not get the payment's outcome.
+      schema: {type: string, example: "2:first,1:second"}
     paymentID:
       name: id
       in: path

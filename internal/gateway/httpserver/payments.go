@@ -22,6 +22,8 @@ type transfers struct {
 	payments []api.Payment
 	ids      []string
 	rows     []dispatch.Row
+	// messageIDs is nil, or has the MsgId of the ISO 20022 message of each row.
+	messageIDs []string
 	// returns is nil unless a row is a return. It then has one element for each row.
 	returns              []*payment.Return
 	isBatch, isLiquidity bool
@@ -181,6 +183,9 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 		submitted.releaseBudgets = x.newBudgetRelease(releaseDecodedBytes)
 		return s.serveForwardedLines(ctx, x, submitted)
 	}
+	if submitted.messageIDs, err = api.ParseMessageIDs(x.request.Header.Get(api.MessageIDsHeader), len(submitted.rows)); err != nil {
+		return newInvalidError(err)
+	}
 	outcomes, err := s.executeBatch(ctx, x, submitted, releaseDecodedBytes)
 	if err == nil {
 		writeBody(x.writer, http.StatusOK, &api.BatchOutcome{Outcomes: outcomes})
@@ -192,7 +197,12 @@ func (s *Server) submitBatch(ctx context.Context, x *exchange) error {
 func (s *Server) executeBatch(ctx context.Context, x *exchange, submitted *transfers, releaseDecodedBytes func()) ([]api.Outcome, error) {
 	submitted.releaseBudgets = x.newBudgetRelease(releaseDecodedBytes)
 	x.attempt.NeedsPin = x.attempt.NeedsPin && len(submitted.rows) > 1
-	return s.executeTransfers(ctx, x, submitted)
+	x.attempt.MessageIDs = submitted.mapMessageIDs()
+	outcomes, err := s.executeTransfers(ctx, x, submitted)
+	if err == nil {
+		submitted.recordRepeatedOrigins(ctx, x, outcomes)
+	}
+	return outcomes, err
 }
 
 // newBudgetRelease returns transfers.releaseBudgets for the batch of x.

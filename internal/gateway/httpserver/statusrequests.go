@@ -8,7 +8,6 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
-	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/payments/dayreport"
 	"mirova.example/viewsync/internal/payments/iso20022"
 	"mirova.example/viewsync/internal/protocol"
@@ -74,21 +73,6 @@ func (s *Server) lookUpStatus(ctx context.Context, x *exchange, request *iso2002
 		err = s.reportEntry(ctx, x.route.Term, request, s.newOwnEntry(matches.Records[0]), dispatch.Holder{Record: matches.Records[0]}, &status)
 	}
 	return status, err
-}
-
-// recordRepeatedOrigins lets a later pacs.028 name the message of each transaction that has repeated a saved payment.
-func recordRepeatedOrigins(ctx context.Context, x *exchange, statuses []transactionStatus, outcomes []api.Outcome) {
-	var subjects []payment.Subject
-	var messageIDs []string
-	for index := range outcomes {
-		if messageID := statuses[index].reported.Original.MessageID; outcomes[index].Repeated && messageID != "" {
-			subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: outcomes[index].ID})
-			messageIDs = append(messageIDs, messageID)
-		}
-	}
-	if x.route.Term != nil && len(subjects) > 0 {
-		x.route.Term.RecordRepeatedOrigins(ctx, subjects, messageIDs)
-	}
 }
 
 // listStatedSubjects returns the unique identifiers by which stated names saved.
@@ -157,8 +141,8 @@ func (s *Server) reportEntry(ctx context.Context, term *dispatch.Term, request *
 	// A position identifies the payment whatever its message.
 	if request.HasMessageID() && request.Selector.Sequence == 0 {
 		hasConflict, err := term.HasMessageConflict(ctx, request.MessageID, listStatedSubjects(&request.Selector, saved), holder)
-		// A UETR identifies the payment too, and an origin record is only in the outbox of its sender.
-		if !hasConflict && err == nil && (request.Selector.UETR == "" || request.NamesReturn()) && !holder.IsInherited {
+		// A UETR identifies the payment too. Without one, a request gets no outcome of a predecessor.
+		if !hasConflict && err == nil && (request.Selector.UETR == "" || request.NamesReturn()) {
 			hasConflict, err = term.HasOtherOrigin(ctx, dispatch.Origin{MessageID: request.MessageID, Record: holder.Record})
 		}
 		if hasConflict || err != nil {

@@ -66,9 +66,8 @@ type Config struct {
 type Index struct {
 	Config
 	// demands signals that target has increased, or that a lookup has found store unusable.
-	demands      chan struct{}
-	lookupSlots  *semaphore.Weighted
-	creationTime time.Time
+	demands     chan struct{}
+	lookupSlots *semaphore.Weighted
 	// retirementDay is the business day of block retirement, or nil until Run has read that.
 	retirementDay atomic.Pointer[payment.Date]
 	// undated is the former member's other index, unless this is that one.
@@ -97,7 +96,6 @@ func New(config Config) *Index {
 	return &Index{
 		Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups),
 		readErrorTimeout: recordstore.DefaultReadErrorTimeout,
-		creationTime:     time.Now(),
 		encoder:          recordEncoder{member: config.Identity.Member, includesSent: config.retirement != 0},
 	}
 }
@@ -125,7 +123,7 @@ func (x *Index) waitForBlock(ctx context.Context, last protocol.Sequence) (*reco
 
 func (x *Index) newProgressError(cursor, last protocol.Sequence) error {
 	if x.isUndated {
-		return fmt.Errorf("the index of the undated payments of former member %d lacks the blocks up to %d; retry later, or date a new payment", x.Identity.Member, last-cursor)
+		return fmt.Errorf("the index of the undated payments of former member %d lacks the blocks up to %d; retry later", x.Identity.Member, last-cursor)
 	}
 	if x.retirement != 0 {
 		return fmt.Errorf("the index of the payments of former member %d has reached block %d of %d; retry later", x.Identity.Member, cursor, last)

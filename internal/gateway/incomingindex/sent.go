@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"time"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
@@ -27,9 +26,6 @@ const (
 
 // maxTransactionMatches suffices to show that a transaction ID is ambiguous.
 const maxTransactionMatches = 2
-
-// undatedIndexDelay is how long an incomplete index of undated payments delays dated ones.
-const undatedIndexDelay = 10 * time.Second
 
 // decodeSentInstruction decodes entry into instruction, and reports whether it is a payment or return that has used up its ID.
 // The ledger itself holds the IDs of fundings and defundings.
@@ -80,12 +76,6 @@ func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
 		}
 	}
 	return unexpired
-}
-
-// CanBypass reports whether a payment with date need not wait for the index. That of undated payments may lack an offline block
-// for any time, and no dated payment is a copy of one of them.
-func (x *Index) CanBypass(date payment.Date) bool {
-	return x.isUndated && date != 0 && time.Since(x.creationTime) > undatedIndexDelay && !x.IsComplete()
 }
 
 // FindSent returns, for each subject, the latest outcome of a payment with that identifier which the former member sent from

@@ -39,13 +39,24 @@ func (ledger *Ledger) executeInstruction(request *application.Request, index int
 	case instruction.Purpose.IsLiquidity():
 		ledger.executeLiquidity(request, index, instruction, &debtor, &creditor, &result)
 	case instruction.IsCancellation:
-		result.Reason = instruction.GetCancellationReason()
+		result.Reason = ledger.checkCancellation(request.Member, instruction, &debtor, &creditor)
 	default:
 		var transfer resolvedTransfer
 		ledger.resolveWithBankCodes(request.Member, instruction, &debtor, &creditor, &transfer)
 		ledger.settleTransfer(request, &transfer, &result)
 	}
 	ledger.finishTransfer(request, &result, s.isRecordDated(instruction))
+}
+
+// checkCancellation returns the reason of the cancellation of a payment or return.
+func (ledger *Ledger) checkCancellation(member int, cancellation *payment.Instruction, debtor, creditor *lookup) payment.Reason {
+	if ledger.state.version >= versionUnassignedDebtors {
+		var transfer resolvedTransfer
+		if ledger.resolveWithBankCodes(member, cancellation, debtor, creditor, &transfer); transfer.hasFormerDebtor {
+			return payment.ReasonDuplicateID
+		}
+	}
+	return cancellation.GetCancellationReason()
 }
 
 // isRecordDated reports whether the record of instruction expires with the duplicate window.

@@ -20,6 +20,8 @@ type resolvedTransfer struct {
 	// accountReason takes precedence over the statuses of the accounts, and memberReason does not.
 	accountReason, memberReason payment.Reason
 	requiresAcceptance          bool
+	// hasFormerDebtor means that the debtor belongs to a former member, whose accounts no motion has reassigned.
+	hasFormerDebtor bool
 	// isResolved is false in the zero value.
 	isResolved bool
 }
@@ -34,6 +36,7 @@ func (d *directory) resolveTransfer(t *table, member int, transfer *payment.Inst
 	resolved.date = transfer.Date
 	resolved.requiresAcceptance = transfer.RequiresAcceptance
 	resolved.accountReason = d.checkAccounts(t, member, transfer, debtor, creditor)
+	resolved.hasFormerDebtor = resolved.accountReason == payment.ReasonNotAuthorized && d.members[d.getFoundOwner(debtor)].IsRetired
 	if resolved.accountReason != payment.ReasonNone {
 		return
 	}
@@ -94,6 +97,9 @@ func (ledger *Ledger) settleTransfer(request *application.Request, transfer *res
 
 // checkTransfer returns the first reason against transfer, apart from its debtor's balance.
 func (s *state) checkTransfer(request *application.Request, transfer *resolvedTransfer) payment.Reason {
+	if transfer.hasFormerDebtor && s.version >= versionUnassignedDebtors {
+		return payment.ReasonDuplicateID
+	}
 	if transfer.expiresAt.HasPassed(request.Time) {
 		return payment.ReasonExpired
 	}

@@ -74,6 +74,8 @@ const (
 	versionAbandonedReservations = 6
 	// versionSuccessorClaim makes the new owner of a former member's accounts claim its paying session again.
 	versionSuccessorClaim = 6
+	// versionUnassignedDebtors gives no final outcome to a payment from an account of a former member, which may have sent it already.
+	versionUnassignedDebtors = 6
 	// versionConcurrentSettings orders two changes of one setting that have read the same block.
 	versionConcurrentSettings = 6
 	// versionMaskedLinks hides the distance in each payment.Link under the linkKey.

@@ -186,20 +186,40 @@ func (l *sequentialLedger) findAccount(version protocol.Version, id []byte, pref
 	return matches[0], payment.ReasonNone
 }
 
-func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
-	instruction, member, id := &l.instruction, call.getMember(), l.instruction.Account
-	if len(instruction.DebtorSpelling) > 0 {
-		id = instruction.DebtorSpelling
+func (l *sequentialLedger) getExactAccountID() []byte {
+	if len(l.instruction.DebtorSpelling) > 0 {
+		return l.instruction.DebtorSpelling
 	}
-	account, accountReason := l.findAccount(call.committee.Version, id, member)
-	isTransfer := instruction.Kind == payment.KindTransfer
-	creditor, creditorReason := l.findAccount(call.committee.Version, instruction.Creditor, -1)
+	return l.instruction.Account
+}
+
+func (l *sequentialLedger) findParties(call *ledgerCall) (account, creditor ledgerAccount, accountReason, creditorReason payment.Reason) {
+	instruction, member, id := &l.instruction, call.getMember(), l.getExactAccountID()
+	account, accountReason = l.findAccount(call.committee.Version, id, member)
+	creditor, creditorReason = l.findAccount(call.committee.Version, instruction.Creditor, -1)
 	if instruction.Envelope.HidesDebtor {
 		account, accountReason = l.findDebtorSettlementAccount(member)
 	}
 	if instruction.Envelope.HidesCreditor {
 		creditor, creditorReason = l.findSettlementAccount(instruction.Creditor)
 	}
+	return account, creditor, accountReason, creditorReason
+}
+
+// hasFormerDebtor reports whether the instruction, a transfer or its cancellation, could have settled for a member that has left.
+func (l *sequentialLedger) hasFormerDebtor(call *ledgerCall) bool {
+	if l.instruction.Amount < 1 || l.instruction.Purpose == payment.PurposeReturn && l.instruction.Amount > l.instruction.OriginalAmount {
+		return false
+	}
+	debtor, _, debtorReason, creditorReason := l.findParties(call)
+	return debtorReason == payment.ReasonNone && creditorReason == payment.ReasonNone &&
+		debtor.owner != call.getMember() && !call.committee.IsActive(protocol.MemberID(debtor.owner))
+}
+
+func (l *sequentialLedger) applyToAccounts(call *ledgerCall) payment.Result {
+	instruction, member, id := &l.instruction, call.getMember(), l.getExactAccountID()
+	account, creditor, accountReason, creditorReason := l.findParties(call)
+	isTransfer := instruction.Kind == payment.KindTransfer
 	var reason payment.Reason
 	switch {
 	case instruction.Kind == payment.KindOpenAccount && accountReason != payment.ReasonUnknownAccount:

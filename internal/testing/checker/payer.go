@@ -92,6 +92,8 @@ func (l *sequentialLedger) executeTransfer(call *ledgerCall, data []byte) paymen
 			return payment.Result{Reason: payment.ReasonMalformed}
 		}
 		result = l.applyAndRecordLiquidity(call)
+	case call.committee.Version >= protocol.Version6 && l.hasFormerDebtor(call):
+		return payment.Result{Reason: payment.ReasonDuplicateID, IsUnfenced: isUnfenced}
 	case l.instruction.IsExpiry:
 		result.Reason = payment.ReasonExpired
 	case l.instruction.IsCancellation:

@@ -30,6 +30,8 @@ func isSent(row paymentfile.Payment) bool {
 	return row.Purpose == payment.PurposePayment && !row.IsSealed && payment.ValidateNewPaymentID(row.ID) == nil
 }
 
+func hasMessageID(row paymentfile.Payment) bool { return row.Original.MessageID != "" }
+
 // preparedBatch is a batch with the body of its request.
 type preparedBatch struct {
 	payments []paymentfile.Payment
@@ -45,12 +47,21 @@ type sentBatch struct {
 
 func prepareBatch(rows []paymentfile.Payment, currency payment.Currency) (preparedBatch, error) {
 	payments := make([]api.Payment, 0, len(rows))
+	var messageIDs []string
+	hasMessage := slices.ContainsFunc(rows, hasMessageID)
 	for index := range rows {
-		if isSent(rows[index]) {
-			payments = append(payments, rows[index].ToAPI(currency))
+		if !isSent(rows[index]) {
+			continue
+		}
+		payments = append(payments, rows[index].ToAPI(currency))
+		if hasMessage {
+			messageIDs = append(messageIDs, rows[index].Original.MessageID)
 		}
 	}
 	body, err := api.EncodeBatch(payments)
+	if err == nil && hasMessage {
+		body.SetMessageIDs(messageIDs)
+	}
 	return preparedBatch{rows, body}, err
 }
 

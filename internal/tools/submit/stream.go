@@ -44,9 +44,9 @@ func newStreamSender(ctx context.Context, s *sender, emit func(sentBatch) error)
 
 func (s *streamSender) getLineTimeout() time.Duration { return min(streamLineTimeout, s.timeout/2) }
 
-// needsBatch reports whether row is looked up, or is a return, which a strict stream refuses.
+// needsBatch reports whether row is looked up, is a return, which a strict stream refuses, or has a MsgId, which no line carries.
 func needsBatch(row paymentfile.Payment) bool {
-	return !isSent(row) || row.Return != nil || row.Purpose != payment.PurposePayment
+	return !isSent(row) || row.Return != nil || row.Purpose != payment.PurposePayment || hasMessageID(row)
 }
 
 // addBatch may return before it has emitted batch. See finishBatches.

@@ -187,15 +187,21 @@ func (f *File) readBatches(_ context.Context, emit func(preparedBatch) error) er
 func (f *File) readGroups(visit func([]paymentfile.Payment) error) error {
 	var rows []paymentfile.Payment
 	remainingCount := f.PaymentCount
-	batchSize := 0
+	batchSize, messageIDsSize := 0, 0
 	return f.readPayments(func(next paymentfile.Payment) error {
 		batchSize += estimateRowSize(&next)
 		if rows == nil {
 			rows = make([]paymentfile.Payment, 0, min(remainingCount, api.MaxBatchPayments, maxBatchSize/batchSize))
 		}
 		remainingCount--
+		if len(rows) == 0 {
+			messageIDsSize = 0
+		}
+		if len(rows) == 0 || next.Original.MessageID != rows[len(rows)-1].Original.MessageID {
+			messageIDsSize += len(api.FormatMessageRun(api.MaxBatchPayments, next.Original.MessageID)) + len(",")
+		}
 		rows = append(rows, next)
-		if len(rows) < cap(rows) && batchSize < maxBatchSize {
+		if len(rows) < cap(rows) && batchSize < maxBatchSize && messageIDsSize < api.MaxMessageIDsSize {
 			return nil
 		}
 		group := rows
