@@ -149,7 +149,7 @@ func TestKeysFromAVoteReadEarlierDetailsOnlyAfterAHandover(t *testing.T) {
 	c.runCommand(0, fmt.Sprintf("setup join --cluster %s/cluster.toml --fingerprint %s", c.Directory, c.Config.Fingerprint))
 	require.NoError(t, c.Start(0))
 	requireContains(t, runViewsync(t, submission...).stdout, "p,unknown,unreadable_envelope")
-	requireContains(t, c.runCommand(0, "statement --date current"), ",unreadable\n")
+	requireContains(t, c.runCommand(0, "statement --date current"), ",unreadable,\n")
 	requireContains(t, c.runCommand(1, "statement --date current"), privateTexts...)
 
 	requireFailure(t, "not_authorized", c.getArguments(2, "keys hand-over "+backupPath)...)

@@ -22,7 +22,7 @@ import (
 )
 
 const statementHeader = "entry,date,currency,balance,amount,purpose,id,sequence,index,time,debtor,creditor,debtor_member,creditor_member," +
-	"reference,uetr,end_to_end_id,original_id,original_position,expires_at," + detailHeader
+	"reference,uetr,end_to_end_id,original_id,original_position,expires_at," + detailHeader + ",return_warning"
 
 func listColumn(rows [][]string, columnIndex int) string {
 	var fields []string

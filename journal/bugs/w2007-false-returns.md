@@ -1,11 +1,11 @@
-# W2007, a part of W3017: the payer sees a false return as a true one (open)
+# W2007, a part of W3017: the payer sees a false return as a true one (narrowed)
 
 - **Found by** an independent review of suspected bugs, on real processes.
 - **Symptom.** A member that signs with the Go packages in place of a gateway settles a second full return of one payment, a return of a larger amount, and one of a payment to a third member.
   The payer's stream shows each with its `original`, like a correct return.
 - **Cause.** The ledger holds no payments, so only the returning member's own gateway checks the link. The money is real and is that member's own: no other account is debited.
 
-## Options that were read, and not built
+## Options that were first rejected
 
 The ledger cannot check a link without holding every payment of the window. The payer's gateway could add a mark to the event, which needs three facts.
 
@@ -22,6 +22,15 @@ A third review looked for a stream that withholds `original` from a false return
 A gateway that has restored a checkpoint, or whose index a standby of v0.5.0 has continued, has none of those. It must then either stop the stream of real money until it has read up to a window of history, or present
 the return unchecked. A faulty member could cause that stop with one return. So a fix needs checkpoints that hold the returns, and thus a protocol version that refuses gateways of v0.5.0.
 
-Until then the payer adds up the returns of each of its payments, as the manual says.
+## Fix
 
-**Test.** An expected failure in `TestStreamOfThePayerMarksARepeatedReturn`.
+Those reviews required an exact verdict at every gateway. A third value, `unchecked`, removes that need: a return without a warning is verified, and no stream stops.
+`statement.ReturnChecker` reads the original by position, takes a successor of the payee from the ledger's list of former members, and adds up the earlier returns.
+It finds those by one scan of the member's incoming payments since the original, whose result all streams and statements of the process share in memory. No format or checkpoint changes.
+
+**Cost.** One read of the statement index or of history for each received return, and that scan. A check takes at most a second. Checks may use 3 s at once, and then a fifth of a stream's time and 2 ms for each return.
+A busy member's returns are therefore `unchecked` for a while after a restart. The log holds a million returns, and 4,096 for one original. A CSV statement has one more column.
+
+**What remains.** A return of a former member's payment is always `unchecked`. Exports, offline statements and gateways of v0.5.0 give no warning. The accounts of a return are not compared with its original's.
+
+**Tests.** `internal/gateway/false_return_test.go`, whose first case was expected to fail.

@@ -1342,6 +1342,10 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         business_day: {$ref: "#/components/schemas/BusinessDay"}
         member: {type: integer, description: The member that submitted the payment.}
+        return_warning:
+          type: string
+          enum: [unknown_original, return_exceeds_original, unchecked]
+          description: In a stream, why the member's own payments do not confirm the original of a return that it has received.
         document:
           type: string
           description: In a stream with format=pacs.008, the payment as pacs.008.001.08 or the return as pacs.004.001.09.

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/payment"
@@ -47,7 +48,8 @@ type selection struct {
 	// isReserved selects the payments that wait for the member's decision in place of final outcomes.
 	isReserved bool
 	// documents, unless it is nil, sets api.OrderedPayment.Document.
-	documents *documentFormatter
+	documents     *documentFormatter
+	returnChecker *statement.ReturnChecker
 	// readEntries is query.Reader.ReadEntries, without the payments that the call does not select.
 	readEntries func(ctx context.Context, first, last protocol.Sequence) ([]query.Entry, protocol.Sequence, error)
 	// existingSequence is a block that follows every payment that was saved before the call.
@@ -104,6 +106,7 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 	}
 	selected := &selection{Server: s, start: start.Position, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
 	selected.checkLiveness = s.checkReplicas
+	selected.returnChecker = s.Statements.NewReturnChecker()
 	if addsDocuments {
 		selected.documents = s.newDocumentFormatter()
 	}
@@ -156,6 +159,9 @@ func (s *selection) selectPayment(ctx context.Context, entry *query.Entry) (*api
 		decodeEntry = api.DecodeReservedEntry
 	}
 	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
+	if ordered != nil && ordered.Original != nil {
+		ordered.ReturnWarning = s.returnChecker.CheckEntry(ctx, *entry)
+	}
 	if ordered == nil || s.documents == nil {
 		return ordered, err
 	}
@@ -318,7 +324,7 @@ func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last ap
 	flushTime := time.Now()
 	for index := range entries {
 		ordered, err := s.selectPayment(ctx, &entries[index])
-		// The document of a return may have waited for history.
+		// The check or the document of a return may have waited for history.
 		if ordered != nil && ordered.Original != nil {
 			err = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
 		}

@@ -204,9 +204,21 @@ type OrderedPayment struct {
 	Result
 	// Envelope is a name from payment.EnvelopeState. Unless it is empty, the reference and the details are not shown.
 	Envelope string `json:"envelope,omitempty"`
+	// ReturnWarning is set in a stream for a return to the member, unless the member's own payments confirm its Original.
+	ReturnWarning string `json:"return_warning,omitempty"`
 	// Document is the payment as pacs.008, or the return as pacs.004, in a stream that asks for it.
 	Document string `json:"document,omitempty"`
 }
+
+// The values of OrderedPayment.ReturnWarning.
+const (
+	// ReturnUnknownOriginal means that the member has made no such payment to the sender of the return.
+	ReturnUnknownOriginal = "unknown_original"
+	// ReturnExceedsOriginal means that the return, together with the earlier ones of its original, exceeds that payment.
+	ReturnExceedsOriginal = "return_exceeds_original"
+	// ReturnUnchecked means that the original or its earlier returns could not be read in time, or are those of a former member.
+	ReturnUnchecked = "unchecked"
+)
 
 // AccountRequest asks to open an account.
 type AccountRequest struct {

@@ -162,5 +162,6 @@ func (w *incomingWriter) writeSupplements() {
 	}
 	w.writeSupplement("XpryDtTm", w.transfer.ExpiresAt.String())
 	w.writeSupplement("envelope", w.ordered.Envelope)
+	w.writeSupplement("return_warning", w.ordered.ReturnWarning)
 	w.WriteAlteredFields(&w.transfer)
 }

@@ -21,6 +21,8 @@ type booking struct {
 	time     time.Time
 	// Either member may be payment.NoMember.
 	debtorMember, creditorMember int
+	// returnWarning is api.OrderedPayment.ReturnWarning of a credit.
+	returnWarning string
 }
 
 func writeReassignment(formatted encoder, amount int64, isCredit bool, balanceAfter int64) error {

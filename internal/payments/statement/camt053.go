@@ -131,6 +131,9 @@ func (e *camtEncoder) writeDetails(b *booking, position string) {
 	if b.envelope != payment.EnvelopeAbsent {
 		information = append(information, "envelope "+b.envelope.String())
 	}
+	if b.returnWarning != "" {
+		information = append(information, "return_warning "+b.returnWarning)
+	}
 	e.WriteText(strings.Join(information, "; "), "AddtlTxInf")
 	e.WriteAlteredFields(&b.Transfer)
 	e.WriteMarkup("</TxDtls></NtryDtls>")

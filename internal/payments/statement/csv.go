@@ -3,6 +3,7 @@ package statement
 import (
 	"cmp"
 	"io"
+	"slices"
 	"strconv"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -12,11 +13,11 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-var csvColumns = append([]string{
+var csvColumns = slices.Concat([]string{
 	"entry", "date", "currency", "balance", "amount", "purpose", "id", "sequence", "index", "time",
 	"debtor", "creditor", "debtor_member", "creditor_member", "reference", "uetr", "end_to_end_id", "original_id", "original_position",
 	"expires_at",
-}, csvfile.DetailColumns...)
+}, csvfile.DetailColumns, []string{"return_warning"})
 
 type csvEncoder struct {
 	*summary
@@ -59,7 +60,7 @@ func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
 	e.row = append(e.row[:0], side, e.dateText, e.Currency.Code, e.Currency.FormatAmount(balanceAfter), e.Currency.FormatAmount(b.Amount),
 		b.kind, b.ID, sequence, index, paymentfile.FormatTime(b.time), b.Debtor, b.Creditor, paymentfile.FormatMember(b.debtorMember), paymentfile.FormatMember(b.creditorMember),
 		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition, b.ExpiresAt.String())
-	e.row = csvfile.AppendDetails(e.row, &b.Details, b.envelope)
+	e.row = append(csvfile.AppendDetails(e.row, &b.Details, b.envelope), b.returnWarning)
 	return e.rows.WriteRow(e.row...)
 }
 

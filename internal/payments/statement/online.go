@@ -29,6 +29,9 @@ type Source struct {
 	Timeout time.Duration
 	// IncludesRefusals makes a PaymentReader also return the refusal records of the member. Index must then be a result of NewEmptyIndex.
 	IncludesRefusals bool
+
+	// returns is shared by the ReturnCheckers.
+	returns returnLog
 }
 
 // WriteStatement writes the statement of request as of head. After an error, the output lacks its end. If it can
@@ -38,6 +41,7 @@ func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request R
 	if err != nil {
 		return err
 	}
+	described.returnChecker = s.NewReturnChecker()
 	return described.writeStatement(ctx, output, func(ctx context.Context, emit func([]query.Entry, protocol.Sequence) error) error {
 		return s.scanBookings(ctx, described.next.Sequence, described.getLastSequence(), emit)
 	})

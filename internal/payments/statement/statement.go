@@ -63,6 +63,8 @@ type summary struct {
 	remainder
 	// openingBalance and reassignedCredit are unknown in a resumed statement, which does not need them.
 	openingBalance, reassignedCredit int64
+	// returnChecker is nil in an offline statement.
+	returnChecker *ReturnChecker
 }
 
 // newSummary returns the summary of a closed day. That of the open day lacks its end and its closing balance.
@@ -116,7 +118,9 @@ type entryLister func(ctx context.Context, emit func(entries []query.Entry, next
 type chunk struct {
 	balanceBefore int64
 	entries       []query.Entry
-	rest          remainder
+	// returnWarnings holds each warning by the index of its entry.
+	returnWarnings map[int]string
+	rest           remainder
 }
 
 type formattedChunk struct {
@@ -141,6 +145,7 @@ func (s *summary) formatChunk(next chunk) (formattedChunk, error) {
 			}
 			if current.creditorMember == int(s.Member) && err == nil {
 				current.isCredit, balance = true, balance+current.Amount
+				current.returnWarning = next.returnWarnings[index]
 				err = formatted.writeBooking(&current, balance)
 			}
 		}
@@ -151,11 +156,12 @@ func (s *summary) formatChunk(next chunk) (formattedChunk, error) {
 
 // listChunks divides the entries of s.remainder into chunks, and returns the balance after them.
 func (s *summary) listChunks(ctx context.Context, listEntries entryLister, emit func(chunk) error) (int64, error) {
-	decoder, current, startTime := entryDecoder{member: s.Member}, chunk{balanceBefore: s.balance, rest: s.remainder}, time.Now()
+	decoder, current, startTime := entryDecoder{member: s.Member}, chunk{balanceBefore: s.balance, returnWarnings: map[int]string{}, rest: s.remainder}, time.Now()
 	rest := &current.rest
 	emitChunk := func() error {
 		full := current
 		current.balanceBefore, current.entries, startTime = rest.balance, make([]query.Entry, 0, chunkEntryCount), time.Now()
+		current.returnWarnings = map[int]string{}
 		return emit(full)
 	}
 	if err := listEntries(ctx, func(entries []query.Entry, next protocol.Sequence) error {
@@ -169,6 +175,9 @@ func (s *summary) listChunks(ctx context.Context, listEntries entryLister, emit 
 				return fmt.Errorf("the entry at sequence %d, index %d books nothing for member %d", entry.Sequence, entry.Index, s.Member)
 			}
 			rest.next, rest.balance = position.GetNext(), rest.balance+decoder.getBalanceChange()
+			if s.returnChecker != nil && decoder.isReceivedReturn() {
+				current.returnWarnings[len(current.entries)] = s.returnChecker.CheckEntry(ctx, *entry)
+			}
 			if current.entries = append(current.entries, *entry); len(current.entries) == chunkEntryCount {
 				if err := emitChunk(); err != nil {
 					return err

@@ -1,0 +1,161 @@
+package statement
+
+// The ledger holds no payments, so it cannot check the link of a return, and a member that signs without a gateway can state any.
+// The payer therefore compares each return with its own payments. See journal/bugs/w2007-false-returns.md.
+
+import (
+	"context"
+	"time"
+
+	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/payment"
+)
+
+// A return is real money, so its check may delay a stream or statement only within a budget of time.
+const (
+	returnCheckTimeout = time.Second
+	maxCheckBudget     = 3 * time.Second
+	// Each return adds budgetPerReturn, and the time between two of them adds one part in budgetShare.
+	budgetPerReturn = 2 * time.Millisecond
+	budgetShare     = 4
+	// minCheckBudget keeps a check from starting that would time out.
+	minCheckBudget = 100 * time.Millisecond
+)
+
+// ReturnChecker checks the returns of one stream or statement. It is for one goroutine.
+type ReturnChecker struct {
+	source  *Source
+	decoder entryDecoder
+	// budget is the time that checks may take, as of budgetTime.
+	budget     time.Duration
+	budgetTime time.Time
+
+	originals *PaymentReader
+	// entries are those of block sequence.
+	sequence protocol.Sequence
+	entries  []query.Entry
+	// formerMembers reflects at least the blocks up to formerMembersSequence.
+	formerMembers         []payment.FormerMember
+	formerMembersSequence protocol.Sequence
+}
+
+// NewReturnChecker returns a checker for the member of the index.
+func (s *Source) NewReturnChecker() *ReturnChecker {
+	return &ReturnChecker{source: s, decoder: entryDecoder{member: s.Index.member}, originals: s.NewUnstoredPaymentReader(), budget: maxCheckBudget, budgetTime: time.Now()}
+}
+
+func getPosition(entry *query.Entry) payment.Position {
+	return payment.Position{Sequence: uint64(entry.Sequence), Index: entry.Index}
+}
+
+// isReceivedReturn reports whether the entry that decodeEntry has just selected is a return to the member.
+func (d *entryDecoder) isReceivedReturn() bool {
+	return d.instruction.Purpose == payment.PurposeReturn && d.creditorMember == int(d.member)
+}
+
+// CheckEntry returns api.OrderedPayment.ReturnWarning for entry.
+func (c *ReturnChecker) CheckEntry(ctx context.Context, entry query.Entry) string {
+	if !c.decoder.decodeEntry(&entry) || !c.decoder.isReceivedReturn() {
+		return ""
+	}
+	startTime := time.Now()
+	c.budget = min(c.budget+budgetPerReturn+startTime.Sub(c.budgetTime)/budgetShare, maxCheckBudget)
+	defer func() {
+		c.budgetTime = time.Now()
+		c.budget -= c.budgetTime.Sub(startTime)
+	}()
+	timeout := min(c.budget, returnCheckTimeout)
+	// A page must have time left for its response.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	if timeout < minCheckBudget {
+		return api.ReturnUnchecked
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	warning, err := c.checkReturn(ctx, &entry, c.decoder.instruction.CopyOriginal())
+	if err != nil {
+		return api.ReturnUnchecked
+	}
+	return warning
+}
+
+func (c *ReturnChecker) checkReturn(ctx context.Context, returned *query.Entry, link payment.Original) (warning string, _ error) {
+	position := payment.Position{Sequence: link.Sequence, Index: link.Index}
+	if link.Sequence == 0 || position.Compare(getPosition(returned)) >= 0 {
+		return api.ReturnUnknownOriginal, nil
+	}
+	// The index has no payments of a former owner of the member's accounts.
+	if member := int(c.decoder.member); link.Member != member {
+		if isInherited, err := c.haveSameOwner(ctx, link.Member, member, returned.Sequence); isInherited || err != nil {
+			return api.ReturnUnchecked, err
+		}
+		return api.ReturnUnknownOriginal, nil
+	}
+	if isSent, err := c.decodeSentPayment(ctx, position); !isSent || string(c.decoder.instruction.ID) != link.ID {
+		return api.ReturnUnknownOriginal, err
+	}
+	payee, remaining := c.decoder.creditorMember, c.decoder.instruction.Amount
+	if isPayee, err := c.haveSameOwner(ctx, int(returned.Member), payee, returned.Sequence); !isPayee {
+		return api.ReturnUnknownOriginal, err
+	}
+	received, err := c.source.listReturns(ctx, position, getPosition(returned))
+	for _, current := range received {
+		// A third member's return leaves the payee's limit as it is.
+		if isPayee, err := c.haveSameOwner(ctx, int(current.sender), payee, returned.Sequence); err != nil {
+			return "", err
+		} else if isPayee {
+			remaining -= current.amount
+		}
+		if remaining < 0 {
+			return api.ReturnExceedsOriginal, nil
+		}
+	}
+	return "", err
+}
+
+// decodeSentPayment leaves the entry at position in decoder, and reports whether that is a settled payment of the member.
+func (c *ReturnChecker) decodeSentPayment(ctx context.Context, position payment.Position) (bool, error) {
+	if sequence := protocol.Sequence(position.Sequence); sequence != c.sequence {
+		entries, _, err := c.originals.ReadEntries(ctx, sequence, sequence)
+		if err != nil {
+			return false, err
+		}
+		c.sequence, c.entries = sequence, entries
+	}
+	found := query.FindEntry(c.entries, position.Index)
+	isSettled := found != nil && c.decoder.decodeEntry(new(*found))
+	return isSettled && c.decoder.instruction.Purpose == payment.PurposePayment && c.decoder.debtorMember == int(c.decoder.member), nil
+}
+
+// haveSameOwner reports whether one member owns the accounts of both, in block sequence or a later one.
+func (c *ReturnChecker) haveSameOwner(ctx context.Context, first, second int, sequence protocol.Sequence) (bool, error) {
+	if first == second {
+		return true, nil
+	}
+	if sequence > c.formerMembersSequence {
+		c.source.Reader.RaiseMinimumSequence(sequence)
+		response, err := c.source.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryBankCodes(nil, 0))
+		if err != nil {
+			return false, err
+		}
+		listing, err := payment.DecodeBankCodeListing(response)
+		if err != nil {
+			return false, err
+		}
+		c.formerMembers, c.formerMembersSequence = listing.FormerMembers, sequence
+	}
+	return c.getOwner(first) == c.getOwner(second), nil
+}
+
+func (c *ReturnChecker) getOwner(member int) int {
+	for _, former := range c.formerMembers {
+		if int(former.Member) == member {
+			return int(former.Owner)
+		}
+	}
+	return member
+}
