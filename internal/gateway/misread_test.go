@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -18,19 +17,37 @@ func newPaymentOfFile(id, amount string) api.Payment {
 
 func TestMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
 	t.Parallel()
-	cluster := startScriptedCluster(t, func(*scriptedCluster) {})
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		// The first has had Windows-1252 and then macintosh. In the second, Ö was a character reference. The third is correct.
+		for _, savedID := range []string{"M√É‚ÄûRZ-5", "MÃ„RZ-Ö", "工资十一月"} {
+			transfer := newTransfer(savedID)
+			transfer.Amount = 100
+			c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), transfer)
+		}
+	})
 	payer := cluster.startPayer()
-	// The encodings are Windows-1252 once and twice, macintosh, GBK, and Windows-1252 followed by macintosh.
-	for _, misreadID := range []string{"MÃ„RZ-1", "MÃƒâ€žRZ-2", "M√ÑRZ-3", "M脛RZ-4", "M√É‚ÄûRZ-5"} {
+	// The encodings are Windows-1252 once and twice, macintosh and GBK.
+	for _, misreadID := range []string{"MÃ„RZ-1", "MÃƒâ€žRZ-2", "M√ÑRZ-3", "M脛RZ-4"} {
 		payer.requireSettled(newPayment(misreadID, "1"))
 	}
 	withoutLookups := payer.newScopedCaller("pay")
 	require.Equal(t, newKeptAliveEntry(cluster, withoutLookups)(newPaymentOfFile("MÄRZ-1", "1")), "unknown duplicate_id")
-	for _, paymentID := range []string{"MÄRZ-1", "MÄRZ-2", "MÄRZ-3", "MÄRZ-4"} {
+	for _, paymentID := range []string{"MÄRZ-1", "MÄRZ-2", "MÄRZ-3", "MÄRZ-4", "MÄRZ-5", "MÄRZ-Ö"} {
 		withoutLookups.requireOutcomes("duplicate_id", newPaymentOfFile(paymentID, "1"))
 		require.Equal(t, withoutLookups.submitPayment(newPaymentOfFile(paymentID, "1"), http.StatusConflict).Reason, "duplicate_id")
 	}
 	withoutLookups.requireOutcomes("settled settled", newPaymentOfFile("MÖRZ-1", "1"), newPaymentOfFile("MÄRZ-1", "2"))
-	mixed := withoutLookups.submitBatch(newPaymentOfFile("MÄRZ-5", "1"))[0]
-	knownbug.ExpectFailure(t, "W251", func(t testing.TB) { require.Equal(t, mixed.Reason, "duplicate_id") })
+	withoutLookups.requireOutcomes("settled settled settled", newPaymentOfFile("MÖRZ-5", "1"), newPaymentOfFile("MÄRZ-5", "2"), newPaymentOfFile("工资二月", "1"))
+}
+
+func TestReturnWithAMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
+	t.Parallel()
+	cluster := startScriptedCluster(t, func(*scriptedCluster) {})
+	position := cluster.startGateway(1).requireSettled(newIncomingPayment("p", 1))
+	newReturn := func(returnID string) api.Payment {
+		return api.Payment{Purpose: "return", ID: returnID, Amount: "0.10", Original: &api.Original{Sequence: position.Sequence, Index: &position.Index}}
+	}
+	payee := cluster.startPayer().newScopedCaller("pay")
+	payee.requireSettled(newReturn("RÃœCK-1"))
+	payee.requireOutcomes("duplicate_id settled", newReturn("RÜCK-1"), newReturn("RÜCK-2"))
 }

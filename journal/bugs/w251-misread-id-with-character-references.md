@@ -1,4 +1,4 @@
-# W251: a misread ID paid again (narrowed, open)
+# W251: a misread ID paid again (narrowed)
 
 - **Found by** a review of the journal. It was a stated limit of [W40](w40-misread-id-pays-again.md).
 - **Symptom.** An earlier release garbled an ID in concatenated XML documents. `submit` sent the payment again if the ID had both non-ASCII bytes and a non-ASCII character reference, or if the file was split since.
@@ -36,5 +36,16 @@ it does not stop a monthly series of correctly saved IDs.
 
 **Cost.** Only in a cluster that began before version 4, and only for a payment from a pacs.008 with a non-ASCII ID. `MÄRZ-2027-17` has 116 spellings, which take 0.14 ms to list, and one probe each.
 
-**Still open** for a split file whose declarations named two or more encodings other than UTF-8, unless `submit` finds it as above, and for an ID with a character reference under a token without `read-own`.
-Each further encoding multiplies the spellings by about 35. `TestMisreadIDDoesNotPayAgainWithoutALookup` has the refusals, and the first case as an expected failure.
+That left a split file whose declarations named two or more encodings other than UTF-8, an ID with a character reference, and a return. Each further encoding multiplies the spellings by about 35.
+
+## Searching from the saved IDs
+
+The spellings are too many, but the saved IDs are few. Once in each term, the first payment or return with a non-ASCII ID starts a scan of the outbox's records from before protocol version 5, and waits for it.
+The gateway keeps their non-ASCII IDs by amount. Only for one with the same amount and with the same accounts and date, or the same original, does it search for a chain of conversions, under any choice of character references.
+The saved ID's length bounds that search. After 50,000 spellings it refuses.
+
+**Cost.** Only in a cluster that began before version 4: that scan, and memory for those IDs.
+
+**What remains.** If `submit` of v0.3.0 or earlier has sent the file after the activation of version 5, only one encoding is covered, without character references. A predecessor's garbled IDs are not searched.
+
+**Tests.** `internal/gateway/misread_test.go`, whose mixed encodings were expected to fail. That ID is now saved under version 1, as the release that garbled it would have done.

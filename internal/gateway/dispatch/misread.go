@@ -1,52 +1,125 @@
 package dispatch
 
+// An earlier release may have saved a payment from an XML file under a garbled ID, which its sender may not be allowed to
+// look up. See journal/bugs/w251-misread-id-with-character-references.md.
+
 import (
 	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
 
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/payments/iso20022"
+	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
 
-// mayBeSavedUnderMisreadID reports whether row is a payment from a pacs.008 whose ID an earlier release could have garbled.
+// earlyIDIndex holds the IDs that are not ASCII in the outbox's records up to Config.LastEarlySequence.
+type earlyIDIndex struct {
+	start sync.Once
+	// loaded is closed once byAmount is complete. It is set by start.
+	loaded   chan struct{}
+	byAmount map[int64][]string
+}
+
+// FindLastEarlySequence returns the last block before protocol version 5, or the highest possible one until that is active.
+func FindLastEarlySequence(epochs *protocol.Epochs) protocol.Sequence {
+	for epoch := range epochs.Latest().Epoch + 1 {
+		if committee := epochs.GetCommittee(epoch); committee.Version >= protocol.Version5 {
+			return committee.Base.Sequence
+		}
+	}
+	return math.MaxInt64
+}
+
+// loadEarlyIDs starts the scan for t.earlyIDs unless that has begun, and returns its signal. A failed scan ends the term.
+func (t *Term) loadEarlyIDs() <-chan struct{} {
+	index := &t.earlyIDs
+	index.start.Do(func() {
+		index.loaded, index.byAmount = make(chan struct{}), map[int64][]string{}
+		go t.runTask(func() {
+			var transfer payment.Instruction
+			err := t.config.Outbox.ScanRecordsUpTo(t.lifetime, t.config.LastEarlySequence, func(record *outgoingindex.Record) {
+				if transfer.Interpret(record.GetContent()) == nil && transfer.Kind == payment.KindTransfer && !payment.IsCleanASCII(string(transfer.ID)) {
+					index.byAmount[transfer.Amount] = append(index.byAmount[transfer.Amount], string(transfer.ID))
+				}
+			})
+			if err != nil {
+				t.end(err)
+				return
+			}
+			close(index.loaded)
+		})
+	})
+	return index.loaded
+}
+
+// mayBeSavedUnderMisreadID reports whether row is a return, or a payment from a pacs.008, whose ID an earlier release could have garbled.
 func (t *Term) mayBeSavedUnderMisreadID(row *Row) bool {
-	if !t.config.MayHaveMisreadIDs || row.kind != payment.KindTransfer || row.isLiquidity || row.returnDigest != "" {
+	if !t.config.MayHaveMisreadIDs || row.kind != payment.KindTransfer || row.isLiquidity || row.data == nil {
 		return false
 	}
 	if payment.IsCleanASCII(row.subjects[0].Text) {
 		return false
 	}
 	transfer := row.DecodeTransfer()
-	return transfer.HasISOIdentifierAsID()
+	return transfer.Purpose == payment.PurposeReturn || transfer.HasISOIdentifierAsID()
 }
 
-// refuseMisreadRepeats refuses each of rows that is saved under a misread ID, with the same accounts, amount and date. Its
-// sender may not be allowed to look that ID up. See journal/bugs/w251-misread-id-with-character-references.md.
+// tryRefuseMisreadRepeats is refuseMisreadRepeats that waits for no scan, and reports whether it has succeeded.
+func (t *Term) tryRefuseMisreadRepeats(ctx context.Context, rows []Row) bool {
+	for index := range rows {
+		if t.mayBeSavedUnderMisreadID(&rows[index]) && !wait.IsClosed(t.loadEarlyIDs()) {
+			return false
+		}
+	}
+	return t.refuseMisreadRepeats(ctx, rows) == nil
+}
+
+// refuseMisreadRepeats refuses each of rows that is saved under a misread ID.
 func (t *Term) refuseMisreadRepeats(ctx context.Context, rows []Row) error {
 	for index := range rows {
 		row := &rows[index]
 		if !t.mayBeSavedUnderMisreadID(row) {
 			continue
 		}
+		if err := t.waitForSignal(ctx, t.loadEarlyIDs()); err != nil {
+			return fmt.Errorf("the gateway is reading the IDs that earlier releases saved: %w", err)
+		}
+		submitted := row.DecodeTransfer()
+		// The command of an earlier release may also have sent a file to a later gateway.
 		var subjects []payment.Subject
-		for _, spelling := range iso20022.ListMisreadSpellings(row.subjects[0].Text) {
-			subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: spelling})
+		prefix := iso20022.GetUnconvertedPrefix(submitted.ID)
+		for _, savedID := range slices.Concat(iso20022.ListMisreadSpellings(submitted.ID), t.earlyIDs.byAmount[submitted.Amount]) {
+			if len(savedID) > len(submitted.ID) && strings.HasPrefix(savedID, prefix) {
+				subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: savedID})
+			}
 		}
 		holders, err := t.config.Reads.FindHolders(ctx, t.config.Outbox, subjects)
 		if err := t.handleReadError(err); err != nil {
 			return err
 		}
-		submitted := row.DecodeTransfer()
-		for _, holder := range holders {
-			if holder == nil {
-				continue
-			}
-			recorded := DecodeTransfer(holder)
-			hasSameAccounts := mayBeSameAccount(recorded.Debtor, submitted.Debtor) && mayBeSameAccount(recorded.Creditor, submitted.Creditor)
-			// A payment of protocol version 1 has no date.
-			if hasSameAccounts && recorded.Amount == submitted.Amount && (recorded.Date == 0 || recorded.Date == submitted.Date) {
-				row.refusal = payment.ReasonDuplicateID
-			}
+		if slices.ContainsFunc(holders, func(holder *outgoingindex.Record) bool {
+			return holder != nil && isMisreadCopy(new(DecodeTransfer(holder)), &submitted)
+		}) {
+			row.refusal = payment.ReasonDuplicateID
 		}
 	}
 	return nil
+}
+
+// isMisreadCopy reports whether recorded has a garbled spelling of the ID of submitted and its amount, and either its original or its
+// accounts and date.
+func isMisreadCopy(recorded, submitted *payment.Transfer) bool {
+	// A payment of protocol version 1 has no date.
+	isSame := mayBeSameAccount(recorded.Debtor, submitted.Debtor) && mayBeSameAccount(recorded.Creditor, submitted.Creditor) &&
+		(recorded.Date == 0 || recorded.Date == submitted.Date)
+	if submitted.Purpose == payment.PurposeReturn {
+		isSame = recorded.Original.Sequence == submitted.Original.Sequence && recorded.Original.Index == submitted.Original.Index
+	}
+	return isSame && recorded.Amount == submitted.Amount && iso20022.MayBeMisreadAs(submitted.ID, recorded.ID)
 }

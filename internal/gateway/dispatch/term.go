@@ -42,6 +42,8 @@ type Config struct {
 	EarlyLiquidity *EarlyLiquidityIndex
 	// MayHaveMisreadIDs is the result of iso20022.MayHaveMisreadIDs for the cluster.
 	MayHaveMisreadIDs bool
+	// LastEarlySequence is the result of FindLastEarlySequence.
+	LastEarlySequence protocol.Sequence
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration
 	// GetVersion returns a protocol version that the cluster has reached.
@@ -85,6 +87,7 @@ type Term struct {
 	auditWait wait.Stopwatch
 	// auditDuration is the typical duration of that write. It includes the wait for the sync of another writer, such as a decision.
 	auditDuration medianDuration
+	earlyIDs      earlyIDIndex
 }
 
 // NewTerm returns a term whose requests wait for Start. It ends with ctx at the latest.

@@ -299,6 +299,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 		Term: dispatch.NewTerm(ctx, dispatch.Config{
 			Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, Audit: c.config.Audit, DayLength: c.config.DayLength, GetVersion: c.getVersion,
 			Predecessors: c.config.Predecessors, EarlyLiquidity: c.config.EarlyLiquidity,
+			LastEarlySequence: dispatch.FindLastEarlySequence(c.config.Client.GetEpochs()),
 			MayHaveMisreadIDs: iso20022.MayHaveMisreadIDs(c.config.Client.GetEpochs().GetCommittee(0).Version),
 		}),
 		credential: c.secrets.authenticate(sealed),
