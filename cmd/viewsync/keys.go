@@ -22,8 +22,9 @@ command is interrupted, run it again. It exits with 0 only if it has retired eve
 force when it began, and the new gateway key opens the private details of earlier payments.
 Afterwards, back up everything in DIR except data/.
 A gateway with another directory stops paying until it has the new gateway.key; --prepare avoids that.`,
-		Example: "  viewsync keys rotate --dir /var/lib/viewsync",
-		Args:    cobra.NoArgs,
+		Example:     "  viewsync keys rotate --dir /var/lib/viewsync",
+		Annotations: map[string]string{gatewayKeyAnnotation: "true"},
+		Args:        cobra.NoArgs,
 	}, func(run *memberRun, _ []string) error {
 		run.AllowsMissingHandover = allowsMissingHandover
 		if onlyPrepares {

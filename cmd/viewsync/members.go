@@ -32,7 +32,12 @@ type memberRun struct {
 	timeout time.Duration
 	// votePath is the value of --prepare.
 	votePath string
+	// hasTimedOut means that the latest callCluster has failed at its timeout.
+	hasTimedOut bool
 }
+
+// gatewayKeyAnnotation marks a command that is repeated with the gateway key if it times out with the client key.
+const gatewayKeyAnnotation = "falls back to the gateway key"
 
 func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string) error) *cobra.Command {
 	run := &memberRun{command: command}
@@ -40,9 +45,9 @@ func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string)
 	command.Flags().DurationVar(&run.timeout, "timeout", 30*time.Second, "give up on a step after this long")
 	var peerAddress string
 	addPeerFlag(command, &peerAddress)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	executeWith := func(open func(ctx context.Context, path, peerAddress string) (*membership.Member, error), arguments []string) error {
 		if err := run.callCluster(func(ctx context.Context) (err error) {
-			run.Member, err = membership.OpenThroughPeer(ctx, run.path, peerAddress)
+			run.Member, err = open(ctx, run.path, peerAddress)
 			return err
 		}); err != nil {
 			return err
@@ -51,6 +56,14 @@ func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string)
 		run.output = command.OutOrStdout()
 		return execute(run, arguments)
 	}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		err := executeWith(membership.OpenThroughPeer, arguments)
+		if err == nil || !run.hasTimedOut || command.Annotations[gatewayKeyAnnotation] == "" {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "%v\nTrying again with %s, in case another holder of %s obstructs the command.\n", err, config.GatewayKeyFileName, config.ClientKeyFileName)
+		return executeWith(membership.OpenWithGatewayKey, arguments)
+	}
 	return command
 }
 
@@ -58,7 +71,9 @@ func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string)
 func (r *memberRun) callCluster(step func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(r.command.Context(), r.timeout)
 	defer cancel()
-	return step(ctx)
+	err := step(ctx)
+	r.hasTimedOut = err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded)
+	return err
 }
 
 // askForConfirmation asks only if the input is a terminal.

@@ -19,8 +19,12 @@ Every other action is charged first as before, and cannot reach that reserve. Fo
 **Connections.** A leaked gateway key could also hold all of the member's connections to a replica. Each key now has a reserve of two, for which a connection of the other key is closed
 (`TestLeakedGatewayKeyLeavesAConnectionToTheClientKey`).
 
-**What remains.** The other limits of the [client port](../../docs/internals/client.md#replica-limits), such as the waiting queries, are still shared by a member's keys, so a flood under a leaked gateway key can delay the command.
-And no replica can tell the two holders of a leaked `client.key` apart, so that one can take the command's connections and sessions (`TestLeakedClientKeyLeavesAConnectionToItsOwner` is expected to fail).
-A fix is left to try if only one key has leaked: budgets for each key, and a command that falls back to the other key. The manual's remedy is a suspension by the other voters.
+**The other budgets.** A leaked key could also use up the member's queries, subscriptions and queue of submissions at the [client port](../../docs/internals/client.md#replica-limits). The other key now has a small reserve of each
+(`TestLeakedKeyLeavesQueriesSubscriptionsAndAdmissionToTheOtherKey`). Separate budgets for each key were rejected: they double what a faulty member can hold, or halve what a gateway can use.
+
+**A leaked `client.key`.** No replica can tell its two holders apart, so the attacker can take the command's connections and sessions. After a timeout, `keys rotate` therefore runs again over connections of the
+gateway key (`TestRotationThatTimesOutCompletesWithTheGatewayKey`). Without a quorum, the command now fails after two timeouts.
+
+**What remains.** If both keys have leaked, no fix exists (`TestLeakOfBothKeysLeavesAConnectionToTheirOwner` is expected to fail). The manual's remedy is a suspension by the other voters.
 
 **Tests.** Those of `internal/core/governance/rotationbudget_test.go`, which were expected to fail.

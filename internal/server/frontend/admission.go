@@ -61,7 +61,7 @@ type admission struct {
 	getEpochs func() *protocol.Epochs
 	wake      chan struct{}
 	// turnWeight is a member's share of one round. No turn starts while maxDeferredCount are deferred. From
-	// totalWeightLimit on, only a member with an empty queue may add to it.
+	// totalWeightLimit on, only a key with nothing queued may add to it.
 	turnWeight, maxDeferredCount, totalWeightLimit int
 
 	// deferred holds the turns that are offered again at retryAt. The goroutine of run owns these fields.
@@ -91,10 +91,13 @@ func (a *admission) isAvailable() bool {
 	return time.Until(a.unavailableUntil) <= 0
 }
 
-func (a *admission) isQueueFull(m *member) bool {
+// isQueueFull reports whether the member of c may queue no submission. Each of its keys may always have one.
+func (a *admission) isQueueFull(c *connection) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return m.queue.weight >= queueWeightLimit || m.queue.weight > 0 && a.totalWeight >= a.totalWeightLimit
+	queue := &c.member.queue
+	isFull := queue.weight >= queueWeightLimit || a.totalWeight >= a.totalWeightLimit
+	return isFull && slices.ContainsFunc(queue.submissions, func(queued submission) bool { return queued.connection.key == c.key })
 }
 
 func (a *admission) enqueue(c *connection, submit *clientapi.Submit) error {

@@ -174,7 +174,7 @@ func (f *Frontend) shouldAdmit(c *connection, header clientapi.SubmitHeader) boo
 		delete(c.refusedAttempts, header.Stream)
 	}
 	isAvailable := c.member.admission.isAvailable()
-	if isAvailable && !c.member.admission.isQueueFull(c.member) {
+	if isAvailable && !c.member.admission.isQueueFull(c) {
 		return true
 	}
 	// Forgetting an attempt only lets the node order requests that are out of turn and have no effect.

@@ -32,6 +32,9 @@ const (
 	archiveQueryLimit = 32
 	// reservedKeyConnections of the member's connections are available to each of its keys.
 	reservedKeyConnections = 2
+	// A key gets this many queries and subscriptions even if the other key has used up the member's.
+	reservedKeyQueries       = 4
+	reservedKeySubscriptions = 4
 )
 
 var errConnectionRefused = errors.New("the member is at its connection limit, or the key was retired during the handshake")

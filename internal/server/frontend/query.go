@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/protocol/clientapi"
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/wait"
@@ -26,13 +27,51 @@ var errNoQueryHandler = errors.New("this replica answers no queries")
 
 // queryQueue bounds one member's queries of one kind, and the responses that they hold.
 type queryQueue struct {
-	running *semaphore.Weighted
-	length  atomic.Int64
-	limit   int64
+	limit int
+	// reserve is for a key that has no query in shared while that is busy, so that a leaked key cannot keep the other from a rotation.
+	shared, reserve queryLane
+
+	mutex sync.Mutex
 }
 
-func newQueryQueue(limit int64) *queryQueue {
-	return &queryQueue{running: semaphore.NewWeighted(runningQueryLimit), limit: limit}
+// queryLane runs the queries that a queryQueue has admitted to it. The mutex of the queue guards its counts.
+type queryLane struct {
+	running *semaphore.Weighted
+	length  int
+	// keyLengths holds each key's part of length, unless that is 0.
+	keyLengths map[protocol.KeyID]int
+}
+
+func newQueryQueue(limit int) *queryQueue {
+	return &queryQueue{
+		limit:   limit,
+		shared:  queryLane{running: semaphore.NewWeighted(runningQueryLimit), keyLengths: map[protocol.KeyID]int{}},
+		reserve: queryLane{running: semaphore.NewWeighted(1), keyLengths: map[protocol.KeyID]int{}},
+	}
+}
+
+// addQuery returns the lane of a query of key, or nil if the queue is full.
+func (q *queryQueue) addQuery(key protocol.KeyID) *queryLane {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	lane := &q.shared
+	if lane.length >= min(runningQueryLimit, q.limit) && lane.keyLengths[key] == 0 && q.reserve.length < reservedKeyQueries {
+		lane = &q.reserve
+	} else if lane.length >= q.limit {
+		return nil
+	}
+	lane.length++
+	lane.keyLengths[key]++
+	return lane
+}
+
+func (q *queryQueue) removeQuery(key protocol.KeyID, lane *queryLane) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	lane.length--
+	if lane.keyLengths[key]--; lane.keyLengths[key] == 0 {
+		delete(lane.keyLengths, key)
+	}
 }
 
 func (f *Frontend) startQuery(ctx context.Context, c *connection, message *clientapi.Query) {
@@ -44,14 +83,14 @@ func (f *Frontend) startQuery(ctx context.Context, c *connection, message *clien
 }
 
 func (f *Frontend) enqueueQuery(ctx context.Context, c *connection, message *clientapi.Query, queue *queryQueue, handle QueryHandler) {
-	if queue.length.Add(1) > queue.limit {
-		queue.length.Add(-1)
+	lane := queue.addQuery(c.key)
+	if lane == nil {
 		c.sendQueryError(message.ID, fmt.Errorf("the member has %d queries in progress; retry later", queue.limit))
 		return
 	}
 	f.goroutines.Go(func() {
-		defer queue.length.Add(-1)
-		switch err := c.answerQuery(ctx, message, queue, handle); {
+		defer queue.removeQuery(c.key, lane)
+		switch err := c.answerQuery(ctx, message, lane, handle); {
 		case errors.Is(err, query.ErrNeedsArchive):
 			f.enqueueQuery(ctx, c, message, c.member.archiveQueries, f.config.HandleArchiveQuery)
 		case err != nil:
@@ -60,16 +99,16 @@ func (f *Frontend) enqueueQuery(ctx context.Context, c *connection, message *cli
 	})
 }
 
-func (c *connection) answerQuery(ctx context.Context, message *clientapi.Query, queue *queryQueue, handle QueryHandler) error {
+func (c *connection) answerQuery(ctx context.Context, message *clientapi.Query, lane *queryLane, handle QueryHandler) error {
 	if handle == nil {
 		return errNoQueryHandler
 	}
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	if err := queue.running.Acquire(ctx, 1); err != nil {
+	if err := lane.running.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer queue.running.Release(1)
+	defer lane.running.Release(1)
 	data, err := handle(ctx, c.key, message.Payload)
 	if err != nil {
 		return err

@@ -51,7 +51,9 @@ type router struct {
 
 	mutex       sync.Mutex
 	subscribers map[sessionID][]*subscription
-	recent      recentReplies
+	// keySubscriptionCounts has no key without a subscription.
+	keySubscriptionCounts map[protocol.KeyID]int
+	recent                recentReplies
 }
 
 func newRouter(counters *Counters, selector FeedSelector) *router {
@@ -60,6 +62,8 @@ func newRouter(counters *Counters, selector FeedSelector) *router {
 		blocks:      make(chan routedBlock, blockQueueLength),
 		feed:        &feedPublisher{selector: selector},
 		subscribers: make(map[sessionID][]*subscription),
+
+		keySubscriptionCounts: make(map[protocol.KeyID]int),
 	}
 }
 
@@ -159,7 +163,7 @@ func (r *router) addSubscription(subscriber *subscription) (recentReplies, error
 	if others := r.subscribers[subscriber.id]; len(others) == subscriberLimit {
 		r.removeSubscription(others[0])
 	}
-	if c.member.subscriptionCount == c.member.subscriptionLimit {
+	if c.member.subscriptionCount >= c.member.subscriptionLimit && r.keySubscriptionCounts[c.key] >= reservedKeySubscriptions {
 		return recentReplies{}, fmt.Errorf("%w: the member has %d subscriptions already", errInvalidInput, c.member.subscriptionLimit)
 	}
 	if c.subscriptions == nil {
@@ -167,6 +171,7 @@ func (r *router) addSubscription(subscriber *subscription) (recentReplies, error
 	}
 	c.subscriptions[subscriber.stream] = subscriber
 	c.member.subscriptionCount++
+	r.keySubscriptionCounts[c.key]++
 	r.subscribers[subscriber.id] = append(r.subscribers[subscriber.id], subscriber)
 	return r.recent, nil
 }
@@ -196,6 +201,9 @@ func (r *router) removeSubscription(subscriber *subscription) {
 		c.subscriptions = nil
 	}
 	c.member.subscriptionCount--
+	if r.keySubscriptionCounts[c.key]--; r.keySubscriptionCounts[c.key] == 0 {
+		delete(r.keySubscriptionCounts, c.key)
+	}
 	others := slices.DeleteFunc(r.subscribers[subscriber.id], func(other *subscription) bool { return other == subscriber })
 	if r.subscribers[subscriber.id] = others; len(others) == 0 {
 		delete(r.subscribers, subscriber.id)

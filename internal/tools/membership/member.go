@@ -44,12 +44,24 @@ func Open(ctx context.Context, path string) (*Member, error) { return OpenThroug
 
 // OpenThroughPeer is Open that first fetches the epochs from the replica at peerAddress, unless that is empty.
 func OpenThroughPeer(ctx context.Context, path, peerAddress string) (*Member, error) {
-	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: (*config.Directory).ReadClientKey, PeerAddress: peerAddress})
+	return openWithKey(ctx, path, peerAddress, config.ClientKeyFileName, (*config.Directory).ReadClientKey)
+}
+
+// OpenWithGatewayKey is OpenThroughPeer with the gateway key, whose connections and sessions no holder of the client key can take.
+func OpenWithGatewayKey(ctx context.Context, path, peerAddress string) (*Member, error) {
+	return openWithKey(ctx, path, peerAddress, config.GatewayKeyFileName, (*config.Directory).ReadGatewayKey)
+}
+
+type keyReader = func(*config.Directory) (ed25519.PrivateKey, error)
+
+// openWithKey connects with the key in the file with keyFileName, which readKey reads.
+func openWithKey(ctx context.Context, path, peerAddress, keyFileName string, readKey keyReader) (*Member, error) {
+	directory, err := bootstrap.LoadDirectory(ctx, path, bootstrap.Options{ReadKey: readKey, PeerAddress: peerAddress})
 	if err != nil {
 		return nil, err
 	}
 	m := &Member{directory: directory}
-	if err := m.openClient(); err != nil {
+	if err := m.openClient(keyFileName, readKey); err != nil {
 		return nil, err
 	}
 	// No replica answers a retired key, but each proves that it is retired.
@@ -77,12 +89,12 @@ func OpenThroughPeer(ctx context.Context, path, peerAddress string) (*Member, er
 }
 
 // openClient sets client. It may replace directory by one that knows later epochs.
-func (m *Member) openClient() (err error) {
+func (m *Member) openClient(keyFileName string, readKey keyReader) (err error) {
 	if m.directory.IsParticipant() {
-		m.client, err = client.OpenParticipant(m.directory, config.ClientKeyFileName)
+		m.client, err = client.OpenParticipant(m.directory, keyFileName)
 		return err
 	}
-	directory, key, err := m.directory.ReadCurrentKey((*config.Directory).ReadClientKey)
+	directory, key, err := m.directory.ReadCurrentKey(readKey)
 	if err != nil {
 		return err
 	}
