@@ -33,7 +33,8 @@ No link leads to a payment of protocol version 1, so the query also names the me
 The range doubles up to 128 blocks while each link points just below it, and is one block otherwise. The outcome of a reservation comes from the predecessor's own outcome record, which is in the same chain.
 Beside replicas of v0.5.0, which lack the query, payments go ahead as before until version 6 is active, and the gateway asks again each second ([W3741](bugs/w3741-successor-after-the-upgrade.md)).
 
-A lost disk, or a key rotation while the gateway is stopped, needs the blocks again. These ways around that were examined on paper.
+Both indexes have **a checkpoint of their own**, under another prefix of the store, so no gateway of v0.5.0 sees or deletes it. A predecessor's blocks never change, so an old manifest is only incomplete, never wrong.
+The ledger therefore need not name the latest one, and an object does. The signature of the current gateway key is still required, so a rotation while every gateway is stopped needs the blocks again. These other ways were examined on paper.
 
 | Option | Why not |
 |---|---|

@@ -18,6 +18,7 @@ import (
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/gateway/election"
+	"mirova.example/viewsync/internal/gateway/incomingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/storage"
@@ -35,23 +36,27 @@ func (g *Gateway) newCheckpointMonitor(directory *config.Directory, identity out
 	monitor.FindOfflinePredecessorBlock = func(ctx context.Context) (protocol.Sequence, error) {
 		return g.returns.Predecessors.FindOfflineBlock(ctx)
 	}
-	var objects archive.MutableStore
 	if settings.History.S3 != nil && settings.Gateway.CheckpointDirectory == "" {
-		bucket := *settings.History.S3
-		bucket.Prefix = path.Join(bucket.Prefix, prefix)
-		store, err := retention.NewS3Store(&bucket)
-		if err != nil {
-			return nil, fmt.Errorf("history.s3: %w", err)
+		g.openCheckpointStore = func(suffix string) (archive.MutableStore, error) {
+			bucket := *settings.History.S3
+			bucket.Prefix = path.Join(bucket.Prefix, prefix+suffix)
+			return retention.NewS3Store(&bucket)
 		}
-		objects, monitor.CheckLocation = store, func(context.Context) (bool, error) { return true, nil }
+		monitor.CheckLocation = func(context.Context) (bool, error) { return true, nil }
 	} else {
 		parent := cmp.Or(settings.Gateway.CheckpointDirectory, archive.GetPath(directory.Path))
-		objects = archive.NewMutableDirectory(storage.NewDirectory(filepath.Join(parent, prefix)), rand.Text())
+		g.openCheckpointStore = func(suffix string) (archive.MutableStore, error) {
+			return archive.NewMutableDirectory(storage.NewDirectory(filepath.Join(parent, prefix+suffix)), rand.Text()), nil
+		}
 		volumes := &volumeChecker{checkpointPath: parent, outboxPath: directory.GetGatewayPath()}
 		monitor.CheckLocation = func(ctx context.Context) (bool, error) {
 			risk := volumes.checkWithTimeout(ctx)
 			return risk == nil || settings.Gateway.CheckpointDirectory != "", risk
 		}
+	}
+	objects, err := g.openCheckpointStore("")
+	if err != nil {
+		return nil, fmt.Errorf("history.s3: %w", err)
 	}
 	monitor.Service = checkpoint.New(checkpoint.Config{Objects: objects, Ledger: checkpoint.NewLedger(g.client), Identity: identity, GetKey: g.client.GetPrivateKey, Logger: g.logger})
 	monitor.Interval = settings.Gateway.CheckpointInterval.Duration
@@ -108,11 +113,38 @@ func (v *volumeChecker) checkVolumes() error {
 	return fmt.Errorf("the volume of the checkpoints is unmounted or has failed: %w", err)
 }
 
-// newSnapshotFinder binds checkpoint.Service.FindSnapshot to part.
-func (g *Gateway) newSnapshotFinder(part checkpoint.Part) recordstore.SnapshotFinder {
+// newSnapshotFinder binds service.FindSnapshot to part.
+func newSnapshotFinder(service *checkpoint.Service, part checkpoint.Part) recordstore.SnapshotFinder {
 	return func(ctx context.Context, isUseful func(*recordstore.Snapshot) bool) *recordstore.Snapshot {
-		return g.checkpoints.FindSnapshot(ctx, part, isUseful)
+		return service.FindSnapshot(ctx, part, isUseful)
 	}
+}
+
+// formerMemberPublisher implements incomingindex.Publisher.
+type formerMemberPublisher struct {
+	*checkpoint.FormerMemberPublisher
+	indexes map[checkpoint.Part]*incomingindex.Index
+}
+
+func (p *formerMemberPublisher) Run(ctx context.Context, reportFailure func(error)) {
+	p.FormerMemberPublisher.Run(ctx, func(part checkpoint.Part) *checkpoint.Snapshot { return takeIndexSnapshot(p.indexes[part]) }, reportFailure)
+}
+
+// connectFormerMember implements incomingindex.Config.ConnectCheckpoints.
+func (g *Gateway) connectFormerMember(window, undated *incomingindex.Index) incomingindex.Publisher {
+	objects, err := g.openCheckpointStore(fmt.Sprint("-former-", window.Identity.Member))
+	if err != nil {
+		g.logger.Warn("gateway cannot open the checkpoints of a former member", "error", err)
+		return nil
+	}
+	publisher := &formerMemberPublisher{
+		FormerMemberPublisher: g.checkpoints.NewFormerMemberPublisher(objects, window.Identity.Member),
+		indexes:               map[checkpoint.Part]*incomingindex.Index{checkpoint.PartWindow: window, checkpoint.PartUndated: undated},
+	}
+	for part, index := range publisher.indexes {
+		index.Source, index.FindSnapshot = publisher.Service, newSnapshotFinder(publisher.Service, part)
+	}
+	return publisher
 }
 
 func (g *Gateway) describeGateway() (described checkpoint.Gateway) {
@@ -121,8 +153,10 @@ func (g *Gateway) describeGateway() (described checkpoint.Gateway) {
 	return described
 }
 
-func (g *Gateway) takeIncomingSnapshot() *checkpoint.Snapshot {
-	if snapshot, cursor := g.incoming.TakeSnapshot(); snapshot != nil {
+func (g *Gateway) takeIncomingSnapshot() *checkpoint.Snapshot { return takeIndexSnapshot(g.incoming) }
+
+func takeIndexSnapshot(index *incomingindex.Index) *checkpoint.Snapshot {
+	if snapshot, cursor := index.TakeSnapshot(); snapshot != nil {
 		return &checkpoint.Snapshot{Snapshot: snapshot, Cursor: cursor}
 	}
 	return nil

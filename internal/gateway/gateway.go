@@ -34,6 +34,7 @@ import (
 	"mirova.example/viewsync/internal/payments/statement"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage/archive"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/support/recovery"
 )
@@ -83,6 +84,8 @@ type Gateway struct {
 	keyring       *envelope.Keyring
 	sealer        *sealing.Sealer
 
+	// openCheckpointStore returns the store whose name has suffix after that of the member's own checkpoints.
+	openCheckpointStore func(suffix string) (archive.MutableStore, error)
 	// onOrdering is Options.OnOrdering.
 	onOrdering func(query.Ordering)
 	// keyReplaced is nil without Options.StopsForReplacedKey.
@@ -162,7 +165,7 @@ func (g *Gateway) createParts(options *Options) (err error) {
 		OutboxOptions: []outgoingindex.Option{
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
-		FindSnapshot: g.newSnapshotFinder(checkpoint.PartOutbox), Revocations: &authenticator.Revocations, ListValidHashes: authenticator.ListValidHashes, CheckTokenFiles: authenticator.CheckLoadAge,
+		FindSnapshot: newSnapshotFinder(g.checkpoints.Service, checkpoint.PartOutbox), Revocations: &authenticator.Revocations, ListValidHashes: authenticator.ListValidHashes, CheckTokenFiles: authenticator.CheckLoadAge,
 		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors,
 		EarlyLiquidity: dispatch.NewEarlyLiquidityIndex(dispatch.EarlyLiquidityConfig{
 			Client: g.client, Identity: identity, Directory: directory.GetGatewayPath(), DeclaredIDs: directory.Settings.Gateway.EarlyLiquidityIDs, Logger: g.logger,
@@ -195,7 +198,8 @@ func (g *Gateway) createIndexes(identity outgoingindex.Identity, genesisVersion 
 		Opener:    g.keyring,
 		Directory: filepath.Join(path, "incoming"), Identity: identity, Reader: g.reader, MaxOpenFiles: max(limits.OutboxFiles/8, 1),
 		IsDeferred: g.directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: g.statements.Index, GetKey: g.client.GetPrivateKey,
-		Source: g.checkpoints, FindSnapshot: g.newSnapshotFinder(checkpoint.PartIncoming), IsLoadingPaused: g.isOutboxLoadingFilters,
+		Source: g.checkpoints, FindSnapshot: newSnapshotFinder(g.checkpoints.Service, checkpoint.PartIncoming), IsLoadingPaused: g.isOutboxLoadingFilters,
+		ConnectCheckpoints: g.connectFormerMember,
 	})
 	g.returns = returns.NewResolver(returns.Config{
 		Member: g.member, GenesisVersion: genesisVersion, Client: g.client, Reader: g.reader,

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -123,6 +125,20 @@ func TestNewGatewayRefusesTheCursorOfAPredecessorBeforeTheMotion(t *testing.T) {
 	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusBadRequest) })
 }
 
+// hasFormerMemberCheckpoint reports whether the latest manifest that member has published for member 0 lists an extent.
+func (c *scriptedCluster) hasFormerMemberCheckpoint(member int) bool {
+	for _, path := range c.listCheckpointObjects(member, "latest") {
+		hash, _ := os.ReadFile(path)
+		manifest, _ := os.ReadFile(filepath.Join(filepath.Dir(path), hex.EncodeToString(hash)+".manifest"))
+		for _, extent := range c.listCheckpointObjects(member, "*.extent") {
+			if extentHash, _ := hex.DecodeString(strings.TrimSuffix(filepath.Base(extent), ".extent")); bytes.Contains(manifest, extentHash) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	cluster.enableCheckpoints(2)
@@ -132,20 +148,19 @@ func TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreO
 	successor := cluster.startSuccessor()
 	successor.requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
 	successor.waitForCheckpoint(checkpoint.PartOutbox, 1)
+	require.WaitUntil(t, time.Minute, "the former member's checkpoint has records", func() bool { return cluster.hasFormerMemberCheckpoint(2) })
+	cluster.missingSequence.Store(uint64(sequence))
 	successor.stop()
 
 	// A restart with the disk needs no old block.
-	cluster.missingSequence.Store(uint64(sequence))
 	successor = cluster.startSuccessor()
 	successor.requireOutcomes("repeated", old)
 	successor.stop()
 
 	require.NoError(t, os.RemoveAll(cluster.directories[2].GetGatewayPath()))
 	successor = cluster.startSuccessor()
-	err := successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=3000", old, new(api.Outcome))
-	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Sequence, sequence)
-	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.NoError(t, err) })
+	successor.requireSettled(newSuccessorPayment("new"))
 }
 
 func TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed(t *testing.T) {
@@ -154,7 +169,7 @@ func TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed(t *testing.T)
 	cluster.advanceDays(windowDays + 1)
 	read := payment.AppendResult(nil, payment.Result{LastSequence: uint64(cluster.chain.GetLastSequence())})
 	config := cluster.startGateway(2).gateway.incoming.Config
-	config.Directory = filepath.Join(t.TempDir(), "incoming")
+	config.Directory, config.ConnectCheckpoints = filepath.Join(t.TempDir(), "incoming"), nil
 	findWithKey := func(seed byte, timeout time.Duration) error {
 		config.GetKey = func() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize)) }
 		predecessors := incomingindex.NewPredecessors(config)

@@ -32,7 +32,7 @@
 - **A resend between the removal and the motion** was finally rejected as `not_authorized`, and a cancellation succeeded, although the payment had settled. The successor's own record then hid the predecessor's for good.
   In protocol version 6, the ledger gives `duplicate_id` to both if the debtor belongs to a former member. That reason uses up no ID, has the status `unknown`, and is known to gateways of v0.5.0.
   A check in the gateway would have needed the owner of every debtor. Test: `TestResendBetweenTheRemovalAndTheMotionHasAnUnknownOutcome`.
-- **Open: the index of undated payments needs its blocks again after a lost disk, and after a key rotation while the gateway is stopped.** An independent check suspected the second, and four real replicas showed it:
-  undated payments got 504 and fenced lookups 503 until the files were back, and the resend then got its first outcome. A gateway that ran during the rotation kept its index, also after a kill 20 s later.
-  [The design](../successor-ids.md#undated-payments) says why neither has a small fix. Expected failures: `TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline` and
-  `TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed`.
+- **A lost disk** needed the blocks of the index of undated payments again. Both indexes of a former member now have [a checkpoint](../successor-ids.md#undated-payments), and the probe for an offline block skips a published one.
+  Test: `TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline`, which was expected to fail.
+- **Open: the index needs its blocks again after a key rotation while every gateway of the member is stopped.** Four real replicas showed it: payments got 504 and fenced lookups 503 until the files were back, and the resend then got
+  its first outcome. A gateway that ran during the rotation kept its index, also after a kill 20 s later. Expected failure: `TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed`.

@@ -68,7 +68,7 @@ type Monitor struct {
 	CheckLocation func(context.Context) (shouldPublish bool, risk error)
 	// FindOfflineBlock returns a block that a rebuild from history needs and no replica serves, or 0. It may be nil.
 	FindOfflineBlock func(context.Context) protocol.Sequence
-	// FindOfflinePredecessorBlock is FindOfflineBlock for the indexes of former members, which no checkpoint holds. It fails
+	// FindOfflinePredecessorBlock is FindOfflineBlock for the indexes of former members that their checkpoints lack. It fails
 	// while it cannot tell. Both or neither are nil.
 	FindOfflinePredecessorBlock func(context.Context) (protocol.Sequence, error)
 	Health                      *health.Registry

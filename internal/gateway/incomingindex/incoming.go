@@ -56,6 +56,8 @@ type Config struct {
 	IsLoadingPaused func() bool
 	// FileSystem, unless it is nil, holds the records and their index in place of Directory.
 	FileSystem storage.FileSystem
+	// ConnectCheckpoints, unless it is nil, may set Source and FindSnapshot of the two new indexes of a former member.
+	ConnectCheckpoints func(window, undated *Index) Publisher
 	// retirement is the last block of a former member, or 0. The index of a former member also holds what it sent.
 	retirement protocol.Sequence
 	// isUndated selects the former member's index of undated payments.
@@ -72,6 +74,8 @@ type Index struct {
 	retirementDay atomic.Pointer[payment.Date]
 	// undated is the former member's other index, unless this is that one.
 	undated *Index
+	// publisher, unless it is nil, publishes this index and undated.
+	publisher Publisher
 	// isEmpty means that an index of undated payments has nothing to read.
 	isEmpty atomic.Bool
 	// isQueryUnsupported means that replicas of v0.5.0 have answered the latest query for the last undated record.

@@ -24,24 +24,36 @@ const (
 	version5PollInterval = time.Second
 )
 
+// Publisher keeps the checkpoint of a former member's indexes.
+type Publisher interface {
+	Run(ctx context.Context, reportFailure func(error))
+	// GetUndatedCursor returns the cursor of the published index of undated payments, or 0.
+	GetUndatedCursor() protocol.Sequence
+}
+
+// task is an Index or a Publisher.
+type task interface {
+	Run(ctx context.Context, reportFailure func(error))
+}
+
 // Predecessors holds an Index for each former member whose accounts the member owns. It is safe for concurrent use.
 type Predecessors struct {
 	config Config
-	// added passes each new index to Run. Its capacity suffices for all possible members.
-	added chan *Index
+	// added passes each new task to Run. Its capacity suffices for all possible members.
+	added chan task
 	// list holds the values of indexes. Each payment reads it, without the mutex.
 	list atomic.Pointer[[]*Index]
 
 	mutex    sync.Mutex
 	indexes  map[protocol.MemberID]*Index
-	failures map[*Index]error
+	failures map[task]error
 }
 
 // NewPredecessors returns an empty set. config is that of the member's own index.
 func NewPredecessors(config Config) *Predecessors {
 	return &Predecessors{
-		config: config, added: make(chan *Index, 2*protocol.MaxMembers),
-		indexes: map[protocol.MemberID]*Index{}, failures: map[*Index]error{},
+		config: config, added: make(chan task, 3*protocol.MaxMembers),
+		indexes: map[protocol.MemberID]*Index{}, failures: map[task]error{},
 	}
 }
 
@@ -103,11 +115,17 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	index := New(config)
 	config.Directory, config.isUndated = config.Directory+"-undated", true
 	index.undated = New(config)
+	if p.config.ConnectCheckpoints != nil {
+		index.publisher = p.config.ConnectCheckpoints(index, index.undated)
+	}
 	index.target, p.indexes[member] = config.retirement, index
 	wait.Notify(index.undated.demands)
 	p.list.Store(new(append(slices.Clip(p.ListIndexes()), index)))
 	p.added <- index
 	p.added <- index.undated
+	if index.publisher != nil {
+		p.added <- index.publisher
+	}
 	return nil
 }
 
@@ -130,12 +148,12 @@ func (p *Predecessors) Run(ctx context.Context, reportFailure func(error)) {
 	defer goroutines.Wait()
 	for {
 		select {
-		case index := <-p.added:
+		case added := <-p.added:
 			goroutines.Go(func() {
-				index.Run(ctx, func(err error) {
+				added.Run(ctx, func(err error) {
 					p.mutex.Lock()
 					defer p.mutex.Unlock()
-					p.failures[index] = err
+					p.failures[added] = err
 					reportFailure(errors.Join(slices.Collect(maps.Values(p.failures))...))
 				})
 			})

@@ -76,7 +76,7 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 }
 
 // FindOfflineBlock returns a block that a rebuild of an index of undated payments needs and that f+1 replicas do not serve, or 0.
-// History goes offline from its start, so it reads only the oldest block of each complete index.
+// History goes offline from its start, so it reads only the oldest block of each complete index that no checkpoint holds.
 // It fails while a predecessor or the extent of its index is unknown.
 func (p *Predecessors) FindOfflineBlock(ctx context.Context) (protocol.Sequence, error) {
 	if err := p.pollLedger(ctx); err != nil {
@@ -89,7 +89,8 @@ func (p *Predecessors) FindOfflineBlock(ctx context.Context) (protocol.Sequence,
 		if !isOpen {
 			return 0, fmt.Errorf("the index of the undated payments of former member %d is not open", index.Identity.Member)
 		}
-		if cursor > index.retirement {
+		isPublished := index.publisher != nil && index.publisher.GetUndatedCursor() >= index.retirement
+		if cursor > index.retirement && !isPublished {
 			oldest := cursor - index.retirement
 			if _, err := index.undated.scanUndatedRecords(ctx, oldest, oldest); err != nil {
 				return oldest, ctx.Err()
