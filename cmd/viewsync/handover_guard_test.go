@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -160,4 +161,20 @@ func copySelectedFiles(t *testing.T, source, destination string, isSelected func
 			require.NoError(t, os.WriteFile(filepath.Join(destination, entry.Name()), content, 0o600))
 		}
 	}
+}
+
+func TestHistoryFromBeforeAHandoverHidesNoDetails(t *testing.T) {
+	c := startClusterWithPrivatePayment(t)
+	backupPath := filepath.Join(t.TempDir(), config.GatewayKeyFileName)
+	require.NoError(t, os.Rename(c.getPath(1, config.GatewayKeyFileName), backupPath))
+	c.runCommand(1, "keys rotate --without-handover")
+	c.restartAndExport(1)
+	c.waitForVoters(c.ListIDs()...)
+	require.NoError(t, c.Stop(1))
+	c.runCommand(1, "keys hand-over "+backupPath)
+	offline := runViewsync(t, c.getArguments(1, "export payments --offline")...)
+	require.NoError(t, c.Start(1))
+	c.waitForVoters(c.ListIDs()...)
+	requireContains(t, c.runCommand(1, "export payments"), privateTexts...)
+	knownbug.ExpectFailure(t, "W3743", func(t testing.TB) { require.Equal(t, strings.Contains(offline.stdout, ",unreadable\n"), false) })
 }

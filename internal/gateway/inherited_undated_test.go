@@ -125,3 +125,18 @@ func TestSuccessorRepeatsAPaymentOfVersion1(t *testing.T) {
 		})
 	}
 }
+
+// W3744
+func TestSuccessorRepeatsEachPaymentOfVersion1WithOneID(t *testing.T) {
+	t.Parallel()
+	other := newTransfer("shared")
+	other.Creditor, other.Amount = getAccountID(3), 200
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), newTransfer("shared"))
+		c.payInVersion1(c.directories[0].Self.GetClientKeyID(), other)
+	})
+	successor, last := cluster.startSuccessor(), newPayment("shared", "2")
+	last.Creditor = other.Creditor
+	successor.requireOutcomes("repeated", newPayment("shared", "1"))
+	successor.requireOutcomes("repeated", last)
+}

@@ -9,5 +9,6 @@ So did `statement --offline` and `export payments --offline` at a replica that h
 and its handover is only in a later block. Asking the cluster was rejected, since these commands must work without one. A directory without `gateway.key` still shows `unreadable`, which is then true.
 
 **What remains.** A history that ends after the key came into force and before a handover cannot be told from a lost key. After a rotation that is a few blocks.
+No fix exists without asking the cluster, because both histories are equal. Expected failure: `TestHistoryFromBeforeAHandoverHidesNoDetails`.
 
 **Test.** `TestHistoryFromBeforeARotationHidesNoDetails`.

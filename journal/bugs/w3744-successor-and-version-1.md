@@ -9,7 +9,6 @@ again at the new owner. The same steps with the data of the four later releases 
 
 **Cost.** A former member that was active under version 1 makes its successor read those blocks once, so f+1 replicas must have them online.
 
-**What remains.** Version 1 could execute several payments under one ID. The successor compares a resend only with the last of them. A resend of an earlier one gets `duplicate_id` if it has that payment's debtor,
-and its creditor or amount, and otherwise executes.
+Version 1 could execute several payments under one ID, and the first fix compared a resend only with the last of them. The successor now compares it with each.
 
-**Test.** `TestSuccessorRepeatsAPaymentOfVersion1`.
+**Tests.** `TestSuccessorRepeatsAPaymentOfVersion1` and `TestSuccessorRepeatsEachPaymentOfVersion1WithOneID`.

@@ -63,22 +63,37 @@ func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index
 		return err
 	}
 	for offset, entry := range entries {
-		row := subjectRows[offset]
-		if entry == nil || row.matchesRecord(row.inherited) {
+		if entry == nil {
 			continue
 		}
-		record, err := t.config.Reads.openRecord(NewRecord(entry))
+		earlier, err := index.ListSentInVersion1(ctx, subjects[offset])
 		if err != nil {
 			return err
 		}
-		switch {
-		case subjects[offset].Kind == payment.SubjectPaymentID && !row.resemblesRecord(record):
-		case record.IsReserved():
-			// The ledger reports the outcome of a reservation only to its payer.
-			row.refusal = payment.ReasonDuplicateID
-		default:
-			row.inherited = record
+		for _, candidate := range append([]*query.Entry{entry}, earlier...) {
+			if err := t.compareInherited(subjectRows[offset], subjects[offset], candidate); err != nil {
+				return err
+			}
 		}
+	}
+	return nil
+}
+
+// compareInherited sets inherited or refusal of row if entry, a predecessor's payment with subject, may be the same payment.
+func (t *Term) compareInherited(row *Row, subject payment.Subject, entry *query.Entry) error {
+	if row.matchesRecord(row.inherited) {
+		return nil
+	}
+	record, err := t.config.Reads.openRecord(NewRecord(entry))
+	switch {
+	case err != nil:
+		return err
+	case subject.Kind == payment.SubjectPaymentID && !row.resemblesRecord(record):
+	case record.IsReserved():
+		// The ledger reports the outcome of a reservation only to its payer.
+		row.refusal = payment.ReasonDuplicateID
+	default:
+		row.inherited = record
 	}
 	return nil
 }

@@ -96,6 +96,21 @@ func (x *Index) FindSent(ctx context.Context, subjects []payment.Subject, cutoff
 	return entries, err
 }
 
+// ListSentInVersion1 returns the payments with the ID of subject that the former member sent under protocol version 1, in which
+// several could have one ID.
+func (x *Index) ListSentInVersion1(ctx context.Context, subject payment.Subject) (entries []*query.Entry, _ error) {
+	if !x.isUndated || subject.Kind != payment.SubjectPaymentID || x.Reader.GetEpochs().GetCommittee(0).Version != protocol.Version1 {
+		return nil, nil
+	}
+	err := x.visitValues(ctx, []string{getSentKey(subject)}, x.retirement, func(_ int, value []byte) (isLast bool) {
+		if entry := decodeSentEntry(value, 0); entry.Time == 0 {
+			entries = append(entries, entry)
+		}
+		return false
+	})
+	return entries, err
+}
+
 // SelectLater returns the entry with the later position. Either may be nil.
 func SelectLater(first, second *query.Entry) *query.Entry {
 	if first == nil || second != nil && getPosition(first).Compare(getPosition(second)) < 0 {
