@@ -13,6 +13,7 @@ Version 6 fixes rules of the ledger. Each has a constant in `ledger/versions.go`
 | A rotation has a reserve of tokens, which no client or gateway key can use up | [X3108](bugs/x3108-gateway-key-blocks-rotation.md) |
 | An admission of participants carries their key proofs | [X2028](bugs/x2028-foreign-key-admitted.md) |
 | The ledger holds each member's latest revocations of tokens | [X3106](bugs/x3106-revocations-are-ordered.md) |
+| An agent that has searched history passes the filters of evicted dated fundings | [W2009](bugs/w2009-false-positives-of-the-eviction-filter.md) |
 | Links are masked | [W1790](bugs/w1790-link-shows-a-block.md) |
 | A deadline may be 70 s after block time | [W3014](bugs/w3014-deadlines-and-block-time.md) |
 | A new owner releases inherited reservations, and the ledger those whose record has expired | [H3206](bugs/h3206-inherited-reservation.md) |

@@ -1,10 +1,10 @@
-# W2009: a new agent's new funding is refused as expired (open)
+# W2009: a new agent's new funding is refused as expired (narrowed)
 
 - **Found by** a review of the journal. It is a stated cost of [W4](w4-liquidity-across-agents.md).
 - **Symptom.** After an agent has made far more than 16,384 transfers in one duplicate window, some new IDs of its successor get `expired_date`, with the status `unknown`. Nothing is paid, and another ID works.
 - **Cause.** The ledger keeps evicted identifiers in a Bloom filter of fixed size, and refuses whatever that may hold.
 
-## Why it stays
+## Options
 
 The ledger decides this refusal from the ID alone, so a gateway that has searched history and knows the ID to be new cannot make it settle. That leaves the ledger's rules.
 
@@ -15,7 +15,17 @@ The ledger decides this refusal from the ID alone, so a gateway that has searche
 | Drop the filter, and let the gateway search history | A gateway of v0.5.0 runs under version 6 and does not search, so it would fund twice |
 | A flag by which a gateway states that it has searched | Every gateway decodes every funding, and those of v0.5.0 take an unknown field for a malformed instruction. Their streams would omit a settled funding |
 
-A gateway could instead state that in a refusal record before the funding, which gateways of v0.5.0 accept. That is left to try. The search itself is the obstacle: the ledger no longer knows the blocks
-of evicted transfers, so the new agent would read every block since the first funding, and answer 503 meanwhile. Today's refusal comes at once and pays nothing.
+## Fix
 
-**Test.** An expected failure in `TestNewFundingSettlesAfterManyEvictions`.
+In protocol version 6, a refusal record directly before the funding states up to which block the agent has searched, and gateways of v0.5.0 accept such a record. If that block covers every evicted transfer,
+the ledger skips the filters of dated transfers. The agent can create money anyway, so its statement needs no proof.
+
+After an `expired_date` for an unexpired date, the gateway scans the window's history for other members' fundings and defundings, and submits again unless it has found the ID or UETR.
+A 503 until the end of the scan was rejected, because in a busy cluster it would leave the transfer undecided for hours. The request waits 5 s at most and then gets the refusal as before, and the scan continues for the later ones.
+That refusal now has a record, so that no delayed copy settles after the agent has chosen another ID.
+
+**Cost.** From its first such refusal, the agent's paying gateway reads the blocks of the window once in each term, and holds those identifiers in memory.
+
+**What remains.** The refusal stays while the scan is incomplete or a block of the window is offline, and a lookup still gets 503. The filter of undated transfers is never skipped, because its search would need all history.
+
+**Test.** `TestNewFundingSettlesAfterManyEvictions` in `internal/gateway`, with an expected failure for an offline block.

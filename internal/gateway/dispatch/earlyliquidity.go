@@ -178,18 +178,25 @@ func activatesVersion4(block protocol.ExecutedBlock) bool {
 	return change != nil && change.Next.Version >= protocol.Version4
 }
 
-// selectTransfers omits the member's own transfers, which its outbox holds, and those of members that were not the agent.
+// selectTransfers is listTransfers for the blocks before protocol version 4.
 func (x *EarlyLiquidityIndex) selectTransfers(blocks []protocol.ExecutedBlock) (earlyLiquidity, error) {
-	page := earlyLiquidity{cursor: blocks[len(blocks)-1].Block.Sequence}
 	// The client may not know the epoch of version 4 yet.
-	if index := slices.IndexFunc(blocks, activatesVersion4); index >= 0 {
-		blocks = blocks[:index+1]
-		page.cursor = completeCursor
+	index := slices.IndexFunc(blocks, activatesVersion4)
+	if index < 0 {
+		return x.listTransfers(blocks)
 	}
+	page, err := x.listTransfers(blocks[:index+1])
+	page.cursor = completeCursor
+	return page, err
+}
+
+// listTransfers omits the member's own transfers, which its outbox holds, and those of members that were not the agent.
+func (x *EarlyLiquidityIndex) listTransfers(blocks []protocol.ExecutedBlock) (earlyLiquidity, error) {
+	page := earlyLiquidity{cursor: blocks[len(blocks)-1].Block.Sequence}
 	entries, err := query.ListEntries(blocks)
 	var instruction payment.Instruction
 	for _, entry := range entries {
-		_ = instruction.Decode(entry.Instruction) // A malformed instruction has no Kind.
+		_ = instruction.Interpret(entry.Instruction) // A malformed instruction has no Kind.
 		if entry.Member == x.config.Identity.Member || instruction.Kind != payment.KindTransfer || !instruction.Purpose.IsLiquidity() {
 			continue
 		}

@@ -12,6 +12,14 @@ import (
 // does not show, because of an unclean spelling or an early protocol version, the row gets that transfer's outcome or, with other
 // content, duplicate_id. An outcome of its exact spelling takes precedence.
 func (t *Term) SubmitLiquidity(ctx context.Context, index *UncleanLiquidityIndex, row Row, attempt *Attempt) ([]Outcome, error) {
+	outcomes, err := t.submitComparedLiquidity(ctx, index, row, attempt)
+	if err != nil {
+		return nil, err
+	}
+	return t.resubmitAfterSearch(ctx, row, attempt, outcomes)
+}
+
+func (t *Term) submitComparedLiquidity(ctx context.Context, index *UncleanLiquidityIndex, row Row, attempt *Attempt) ([]Outcome, error) {
 	cleanID := payment.CleanPaymentID(row.subjects[0].Text)
 	early := t.config.EarlyLiquidity
 	if !index.mayContain(cleanID) && !early.isNeeded() {

@@ -15,7 +15,7 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	var record *liquidityRecord
 	if isAgent || s.version >= versionLiquidityFilters {
 		record = newLiquidityRecord(request.Member, transfer)
-		if refusal := s.admitLiquidity(record, isAgent); refusal.Reason != payment.ReasonNone {
+		if refusal := s.admitLiquidity(record, isAgent, isAgent && s.followsSearch(request, index, transfer)); refusal.Reason != payment.ReasonNone {
 			*result = refusal
 			return
 		}
@@ -42,6 +42,20 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	s.liquidity.evictRecords(&s.calendar, s.version >= versionLiquidityFilters)
 }
 
+// followsSearch reports whether the instruction before transfer, which is at index of request, is a payment.NewLiquiditySearch for it
+// that covers every evicted record. Those precede the oldest held one.
+func (s *state) followsSearch(request *application.Request, index int, transfer *payment.Instruction) bool {
+	if s.version < versionLiquiditySearch || index == 0 || len(s.liquidity.filters) == 0 || len(s.liquidity.records) == 0 {
+		return false
+	}
+	var previous payment.Instruction
+	if previous.Decode(request.Instructions[index-1]) != nil || previous.Kind != payment.KindRefusal {
+		return false
+	}
+	lastSequence, isValid := payment.ParseLiquiditySearch(previous.CopyRefusal(), string(transfer.ID))
+	return isValid && lastSequence >= s.liquidity.records[0].Execution.Sequence
+}
+
 // hidesLiquidityFrom reports whether member may not learn the fundings and defundings of others. A participant can never
 // be the settlement agent, so it has none to repeat.
 func (s *state) hidesLiquidityFrom(member int) bool {
@@ -49,7 +63,7 @@ func (s *state) hidesLiquidityFrom(member int) bool {
 }
 
 // admitLiquidity returns the refusal of candidate, which uses up no ID, or a result with ReasonNone.
-func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment.Result {
+func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent, isSearched bool) payment.Result {
 	// A record in this member's outbox would hide the outcome that the agent gets for the same transfer later.
 	notAuthorized := payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}
 	switch held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); {
@@ -63,7 +77,7 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool) payment
 		return payment.NewRepeatResult(first)
 	case held != nil && isAgent:
 		return payment.Result{Reason: payment.ReasonDuplicateID}
-	case s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff):
+	case s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff, isSearched):
 		return payment.Result{Reason: payment.ReasonExpiredDate}
 	case !isAgent:
 		return notAuthorized
@@ -78,7 +92,7 @@ func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment
 	if s.version < versionCancellations {
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
-	result := s.admitLiquidity(newLiquidityRecord(member, transfer), false)
+	result := s.admitLiquidity(newLiquidityRecord(member, transfer), false, false)
 	if result.Reason != payment.ReasonDuplicateID {
 		return payment.Result{}
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/application"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -151,7 +150,8 @@ func TestAgentWithOnlySettledFundingsBeforeVersion4RestrictsNoSuccessor(t *testi
 	}
 }
 
-func TestNewFundingSettlesAfterManyEvictions(t *testing.T) {
+// The gateway's test of W2009 has the search that avoids these refusals.
+func TestFilterRefusesFewNewFundingsWithoutASearch(t *testing.T) {
 	const evictedCount, newCount = 200_000, 100
 	h := newHarness(t, Rules{DuplicateWindowDays: 7}).beginVersion2().beginVersion4()
 	successor := h.openSession(2, 1).claimFence()
@@ -167,7 +167,6 @@ func TestNewFundingSettlesAfterManyEvictions(t *testing.T) {
 		}
 	}
 	require.Equal(t, refusedCount < newCount/2, true)
-	knownbug.ExpectFailure(t, "W2009", func(t testing.TB) { require.Equal(t, refusedCount, 0) })
 }
 
 func TestUndatedIdentifierIsRefusedLongAfterItsEviction(t *testing.T) {

@@ -19,7 +19,7 @@ func (s *state) lookUpLiquidity(member int, subject payment.Subject) (listing pa
 	if held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); held != nil {
 		listing.Positions = []payment.LiquidityPosition{{Sequence: held.Execution.Sequence, Index: held.Execution.Index}}
 	} else {
-		listing.HasEvicted = s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff)
+		listing.HasEvicted = s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff, false)
 	}
 	return listing
 }
