@@ -145,7 +145,14 @@ func TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreO
 	old := newPayment("old", "1")
 	sequence := cluster.startPayer().requireSettled(old).Sequence
 	cluster.advanceDays(windowDays + 1)
-	successor := cluster.startSuccessor()
+	lastSequence := cluster.chain.GetLastSequence()
+	startSuccessor := func() *caller {
+		successor := cluster.startGateway(2)
+		successor.addPredecessor(lastSequence)
+		successor.waitUntilReady()
+		return successor
+	}
+	successor := startSuccessor()
 	successor.requireOutcomes("repeated settled", old, newSuccessorPayment("own"))
 	successor.waitForCheckpoint(checkpoint.PartOutbox, 1)
 	require.WaitUntil(t, time.Minute, "the former member's checkpoint has records", func() bool { return cluster.hasFormerMemberCheckpoint(2) })
@@ -153,12 +160,12 @@ func TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreO
 	successor.stop()
 
 	// A restart with the disk needs no old block.
-	successor = cluster.startSuccessor()
+	successor = startSuccessor()
 	successor.requireOutcomes("repeated", old)
 	successor.stop()
 
 	require.NoError(t, os.RemoveAll(cluster.directories[2].GetGatewayPath()))
-	successor = cluster.startSuccessor()
+	successor = startSuccessor()
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Sequence, sequence)
 	successor.requireSettled(newSuccessorPayment("new"))
 }

@@ -20,6 +20,8 @@ const (
 	// Each return adds budgetPerReturn, and the time between two of them adds one part in budgetShare.
 	budgetPerReturn = 2 * time.Millisecond
 	budgetShare     = 4
+	// deadlineMargin is the end of a page's time, which is left to its documents and its response.
+	deadlineMargin = 2 * time.Second
 	// minCheckBudget keeps a check from starting that would time out.
 	minCheckBudget = 100 * time.Millisecond
 )
@@ -67,9 +69,8 @@ func (c *ReturnChecker) CheckEntry(ctx context.Context, entry query.Entry) strin
 		c.budget -= c.budgetTime.Sub(startTime)
 	}()
 	timeout := min(c.budget, returnCheckTimeout)
-	// A page must have time left for its response.
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
+		timeout = min(timeout, (time.Until(deadline)-deadlineMargin)/budgetShare)
 	}
 	if timeout < minCheckBudget {
 		return api.ReturnUnchecked
