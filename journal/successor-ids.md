@@ -34,13 +34,13 @@ The range doubles up to 128 blocks while each link points just below it, and is 
 Beside replicas of v0.5.0, which lack the query, payments go ahead as before until version 6 is active, and the gateway asks again each second ([W3741](bugs/w3741-successor-after-the-upgrade.md)).
 
 Both indexes have **a checkpoint of their own**, under another prefix of the store, so no gateway of v0.5.0 sees or deletes it. A predecessor's blocks never change, so an old manifest is only incomplete, never wrong.
-The ledger therefore need not name the latest one, and an object does. The signature of the current gateway key is still required, so a rotation while every gateway is stopped needs the blocks again. These other ways were examined on paper.
+The ledger therefore need not name the latest one, and an object does. The signature of the current gateway key is still required, so a gateway that was stopped during a rotation cannot trust its index.
+That index therefore keeps every undated record, the query also returns the ledger's digest of them, and the gateway sorts, proves and stores them again. These other ways were examined on paper.
 
 | Option | Why not |
 |---|---|
 | A further part of the checkpoint | Its manifest has exactly two parts, and the ledger holds one hash for each member. A standby of v0.5.0 would take a longer manifest for damage, could not restore its outbox, and would publish over it |
 | Trust an index that the previous key has signed | A leak may be the reason for the rotation, and an index that omits a payment pays it twice |
-| Prove the index against the ledger's digest of the predecessor's undated records | This would work after a rotation. It needs a query for another member's digest, and an index that keeps every record in order, which is the second outbox |
 
 ## Which payments are the same
 

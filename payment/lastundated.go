@@ -7,7 +7,7 @@ const KindQueryLastUndated Kind = 0x25
 
 // AppendQueryLastUndated appends a query whose Result.LastSequence is a block after which member has no undated record, or 0
 // if it has none at all. The payments of protocol version 1 do not count, and are in the blocks up to Result.Version1Sequence.
-// A participant gets ReasonNotAuthorized.
+// Result.PaymentCount and Digest are those of the member's undated partition. A participant gets ReasonNotAuthorized.
 func AppendQueryLastUndated(buffer []byte, member uint16) []byte {
 	return binary.LittleEndian.AppendUint16(append(buffer, byte(KindQueryLastUndated)), member)
 }

@@ -172,7 +172,10 @@ func TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreO
 
 func TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed(t *testing.T) {
 	cluster := newScriptedCluster(t)
-	sequence := cluster.startPayer().requireSettled(newPayment("old", "1")).Sequence
+	former := cluster.startPayer()
+	sequence := former.requireSettled(newPayment("old", "1")).Sequence
+	former.requireNotFound("/v1/payments/absent")
+	former.requireOutcomes("settled settled settled", newPayment("first", "1"), cluster.newDatedPayment("dated", 0), newPayment("second", "1"))
 	cluster.advanceDays(windowDays + 1)
 	read := payment.AppendResult(nil, payment.Result{LastSequence: uint64(cluster.chain.GetLastSequence())})
 	config := cluster.startGateway(2).gateway.incoming.Config
@@ -196,8 +199,12 @@ func TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed(t *testing.T)
 	require.NoError(t, findWithKey(1, time.Minute))
 	cluster.missingSequence.Store(uint64(sequence))
 	require.NoError(t, findWithKey(1, time.Minute))
-	err := findWithKey(2, 3*time.Second)
-	cluster.missingSequence.Store(0)
 	require.NoError(t, findWithKey(2, time.Minute))
-	knownbug.ExpectFailure(t, "W3003", func(t testing.TB) { require.NoError(t, err) })
+	require.NoError(t, findWithKey(2, time.Minute))
+
+	// The ledger's digest does not prove an index that lacks a record.
+	former.requireSettled(newPayment("omitted", "1"))
+	require.Equal(t, findWithKey(3, 3*time.Second) != nil, true)
+	cluster.missingSequence.Store(0)
+	require.NoError(t, findWithKey(3, time.Minute))
 }

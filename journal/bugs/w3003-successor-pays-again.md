@@ -34,5 +34,6 @@
   A check in the gateway would have needed the owner of every debtor. Test: `TestResendBetweenTheRemovalAndTheMotionHasAnUnknownOutcome`.
 - **A lost disk** needed the blocks of the index of undated payments again. Both indexes of a former member now have [a checkpoint](../successor-ids.md#undated-payments), and the probe for an offline block skips a published one.
   Test: `TestSuccessorRestoresTheUndatedPaymentsOfItsPredecessorWhileTheirBlocksAreOffline`, which was expected to fail.
-- **Open: the index needs its blocks again after a key rotation while every gateway of the member is stopped.** Four real replicas showed it: payments got 504 and fenced lookups 503 until the files were back, and the resend then got
-  its first outcome. A gateway that ran during the rotation kept its index, also after a kill 20 s later. Expected failure: `TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed`.
+- **A key rotation while the gateway was stopped** needed them again too. Four real replicas showed it: payments got 504 and fenced lookups 503 until the files were back. The gateway now proves the index against the ledger's digest.
+  For that, the index also holds the predecessor's other undated records. It is read from history as before if it exceeds 512 MiB, since the proof sorts it in memory, or has payments of version 1, which no digest covers.
+  Test: `TestIndexOfUndatedPaymentsOutlastsAKeyRotationWhileItIsClosed`, which was expected to fail.

@@ -41,24 +41,24 @@ func (e *recordEncoder) encodeEntries(entries []query.Entry, day payment.Date) [
 		if e.selectRecord() {
 			e.appendRecord()
 		}
-		if e.includesSent && e.stored.entry.Member == e.member {
-			e.appendSentRecord()
+		if e.includesSent && e.stored.entry.Member == e.member && e.selectSentRecord() {
+			e.appendRecord()
 		}
 	}
 	return e.records
 }
 
-// appendSentRecord appends e.stored, an instruction of the former member, if it has used up an ID or records a refused message.
-func (e *recordEncoder) appendSentRecord() {
+// selectSentRecord is selectRecord for an instruction of the former member that has used up an ID or records a refused message.
+func (e *recordEncoder) selectSentRecord() bool {
 	switch {
 	case decodeSentInstruction(&e.stored.entry, &e.transfer):
 		e.stored.keyMask = sentKeyMask
 	case isConflictRecord(&e.stored.entry, &e.transfer):
 		e.stored.keyMask = conflictKeyMask
 	default:
-		return
+		return false
 	}
-	e.appendRecord()
+	return true
 }
 
 // appendRecord appends e.stored to e.records.

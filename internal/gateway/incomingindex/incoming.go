@@ -284,6 +284,11 @@ func (x *Index) openStore(ctx context.Context) error {
 		}
 		return x.openStore(ctx)
 	}
+	if x.isUndated && !store.IsTrusted() {
+		if isReplaced, err := x.replaceByProvedStore(ctx, store); isReplaced {
+			return err
+		}
+	}
 	// The ledger has no digest of incoming payments that could prove them.
 	if !store.IsTrusted() {
 		return errors.Join(store.MarkDamaged(errors.New("the gateway key has not signed them")), store.Close())

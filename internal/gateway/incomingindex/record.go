@@ -48,7 +48,7 @@ type record struct {
 	entry query.Entry
 	// day is 0 if the record never expires.
 	day payment.Date
-	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask, outcomeKeyMask or conflictKeyMask.
+	// keyMask has a bit for each value of listIdentifiers that is a key, or is sentKeyMask, outcomeKeyMask, conflictKeyMask or unkeyedMask.
 	keyMask uint8
 }
 
@@ -94,6 +94,9 @@ func (l *keyList) addKey(key []byte) {
 // addRecordKeys adds the keys of stored, whose decoded instruction is transfer. All kinds of identifier are in one key
 // space, so equal identifiers of a payment take one index entry.
 func (l *keyList) addRecordKeys(stored *record, transfer *payment.Instruction) {
+	if stored.keyMask == unkeyedMask {
+		return
+	}
 	if stored.keyMask == sentKeyMask {
 		l.keys = appendSentKeys(l.keys, transfer)
 		return
@@ -129,6 +132,8 @@ func listKeys(value []byte) ([]string, error) {
 	defer outgoingindex.InstructionPool.Put(instruction)
 	var isValid bool
 	switch stored.keyMask {
+	case unkeyedMask:
+		return nil, nil
 	case sentKeyMask:
 		isValid = decodeSentInstruction(&stored.entry, instruction)
 	case outcomeKeyMask:

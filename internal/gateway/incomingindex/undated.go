@@ -34,10 +34,11 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 	if cursor >= x.retirement {
 		return nil
 	}
-	lastLinked, lastOfVersion1, err := x.queryLastUndated(ctx)
+	summary, err := x.queryUndatedSummary(ctx)
 	if err != nil {
 		return err
 	}
+	lastLinked, lastOfVersion1 := min(protocol.Sequence(summary.LastSequence), x.retirement), protocol.Sequence(summary.Version1Sequence)
 	if x.isQueryUnsupported.Load() {
 		x.publishStore(x.store, cursor) // This wakes the lookups that isWaived releases.
 		return nil
@@ -106,21 +107,21 @@ func (x *Index) isWaived() bool {
 	return x.isQueryUnsupported.Load() && x.Reader.GetEpochs().Latest().Version < protocol.Version6
 }
 
-// queryLastUndated returns the blocks in the answer to payment.AppendQueryLastUndated, and sets isQueryUnsupported.
-func (x *Index) queryLastUndated(ctx context.Context) (lastLinked, lastOfVersion1 protocol.Sequence, _ error) {
+// queryUndatedSummary returns the answer to payment.AppendQueryLastUndated, and sets isQueryUnsupported.
+func (x *Index) queryUndatedSummary(ctx context.Context) (payment.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	x.Reader.RaiseMinimumSequence(x.retirement)
 	answer, err := x.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryLastUndated(nil, uint16(x.Identity.Member)))
 	if err != nil {
-		return 0, 0, err
+		return payment.Result{}, err
 	}
 	result, err := payment.DecodeResult(answer)
 	x.isQueryUnsupported.Store(result.Reason == payment.ReasonMalformed)
 	if err == nil && result.Reason != payment.ReasonNone && !x.isWaived() {
 		err = fmt.Errorf("the query for the undated payments of former member %d has the reason %s", x.Identity.Member, result.Reason)
 	}
-	return min(protocol.Sequence(result.LastSequence), x.retirement), protocol.Sequence(result.Version1Sequence), err
+	return result, err
 }
 
 // scanUndatedRecords returns the former member's records of the blocks first through last that never expire, in order.
@@ -166,11 +167,10 @@ func (e *recordEncoder) encodeUndated(entries []query.Entry) []recordstore.Recor
 	e.resetBuffers(len(entries))
 	for index := range entries {
 		e.stored = record{entry: entries[index], keyMask: outcomeKeyMask}
-		if isOutcomeRecord(&e.stored.entry, &e.transfer) {
-			e.appendRecord()
-		} else {
-			e.appendSentRecord()
+		if !isOutcomeRecord(&e.stored.entry, &e.transfer) && !e.selectSentRecord() {
+			e.stored.keyMask = unkeyedMask
 		}
+		e.appendRecord()
 	}
 	return e.records
 }

@@ -53,6 +53,9 @@ func (s *state) queryLastUndated(caller, member int) payment.Result {
 		return payment.Result{Reason: payment.ReasonNotAuthorized}
 	}
 	result := payment.Result{LastSequence: s.getLastUndatedSequence(member)}
+	if first := s.readPartition(member, 0); first.Partition == 0 {
+		result.PaymentCount, result.Digest = first.PaymentCount, first.Digest
+	}
 	for _, key := range s.keys {
 		if int(key.Member) == member {
 			result.Version1Sequence = max(result.Version1Sequence, key.Version1Sequence)
