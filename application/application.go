@@ -101,6 +101,14 @@ type PreciseTimeUser interface {
 	NeedsPreciseTime() bool
 }
 
+// DeadlineCounter is an optional interface of an Application whose instructions fail if they wait too long. The more of
+// them it executes, the less the cluster slows down for a lagging voter.
+type DeadlineCounter interface {
+	// CountDeadlines returns the number of such instructions that this process has executed. It never falls. It is called
+	// concurrently with every other method, and its result need not be deterministic.
+	CountDeadlines() uint64
+}
+
 // Epoch describes a period in which the members, their keys and the protocol version are fixed.
 type Epoch struct {
 	Number  int

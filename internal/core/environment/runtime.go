@@ -12,7 +12,9 @@ type Runtime struct {
 	IsClockUnchecked func() bool
 	// NeedsPreciseTime, if set, is that of application.PreciseTimeUser.
 	NeedsPreciseTime func() bool
-	Logger           *slog.Logger
+	// CountDeadlines, if set, is that of application.DeadlineCounter.
+	CountDeadlines func() uint64
+	Logger         *slog.Logger
 	// OnMark, if set, is called with the name of each rare branch that is reached.
 	OnMark func(name string)
 	// OnStage, if set, is called at the end of each stage.

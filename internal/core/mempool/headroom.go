@@ -18,6 +18,10 @@ const (
 	heavyBytesPerSecond = 12 << 20
 	// rejoinBytesPerSecond still carries that payload, with envelopes, beside the equal shares of f faulty lanes.
 	rejoinBytesPerSecond = 6656 << 10
+	// Each instruction with a deadline protects bytesPerDeadline, which carries an instant payment even at
+	// peers.MinSustainedShare. maxProtectedBytesPerSecond is that of 40,000 a second.
+	bytesPerDeadline           = 890
+	maxProtectedBytesPerSecond = 34 << 20
 	// lightBytesPerSecond is too little to be the result of the limit, so it lifts the limit.
 	lightBytesPerSecond = heavyBytesPerSecond * 2 / 5
 	// rateRetention is the least part of the unlimited rate that outlasts a measurement. A load below the cluster's
@@ -64,6 +68,9 @@ type headroom struct {
 	isRising           bool
 	// isMeasuring lifts the limit until a whole period has had none, whatever share a voter causes meanwhile.
 	isMeasuring bool
+	// deadlineCount is the result of Runtime.CountDeadlines at measuredAt. deadlineRate is its recent increase per second.
+	deadlineCount uint64
+	deadlineRate  float64
 	// bytesPerSecond is the limit, or 0. paidUntil is when it covers what has been admitted.
 	bytesPerSecond float64
 	paidUntil      time.Duration
@@ -75,10 +82,12 @@ type headroom struct {
 type laneRate struct{ bytes, mean float64 }
 
 func newHeadroom(runtime environment.Runtime, committee *protocol.Committee, self protocol.MemberID) headroom {
-	return headroom{
+	h := headroom{
 		runtime: runtime, committee: committee, self: self, measuredAt: runtime.Now(), lowestShare: 1,
 		lanes: make([]laneRate, committee.MemberCount()), memberPaidUntil: make([]time.Duration, committee.QuotaCount()),
 	}
+	h.deadlineCount = h.countDeadlines()
+	return h
 }
 
 func (h *headroom) recordCommit(ref *protocol.BatchRef) {
@@ -124,6 +133,22 @@ func (h *headroom) computeFairShare() float64 {
 // isLoadHeavy reports whether the cluster exceeded heavyBytesPerSecond in the last period without a limit.
 func (h *headroom) isLoadHeavy() bool { return h.unlimitedRate > 0 }
 
+// getProtectedShare returns the share of the cluster's unlimited rate that its instructions with deadlines protect. A limit
+// makes those expire, and a voter that merely lags is not worth that. See journal/bugs/r2049-slow-voter.md.
+func (h *headroom) getProtectedShare() float64 {
+	if !h.isLoadHeavy() {
+		return 0
+	}
+	return min(bytesPerDeadline*h.deadlineRate, maxProtectedBytesPerSecond) / h.unlimitedTotalRate
+}
+
+func (h *headroom) countDeadlines() uint64 {
+	if h.runtime.CountDeadlines == nil {
+		return 0
+	}
+	return h.runtime.CountDeadlines()
+}
+
 // updateLimit is called at each tick with the result of peers.Table.UpdateLoadShare.
 func (h *headroom) updateLimit(share float64) {
 	if h.runtime.Now()-h.measuredAt >= h.committee.BaseTimeout {
@@ -157,6 +182,10 @@ func (h *headroom) endPeriod(share float64) {
 	seconds := (now - h.measuredAt).Seconds()
 	ownRate := h.lanes[h.self].bytes / seconds
 	totalRate := h.totalBytes / seconds
+	// The count follows this replica's execution, so the rate must outlast a stall of that.
+	deadlineCount := h.countDeadlines()
+	h.deadlineRate = max(float64(deadlineCount-h.deadlineCount)/seconds, rateRetention*h.deadlineRate)
+	h.deadlineCount = deadlineCount
 	sampleWeight := min(seconds/(meanTimeouts*h.committee.BaseTimeout).Seconds(), 1)
 	for origin, lane := range h.lanes {
 		h.lanes[origin] = laneRate{mean: lane.mean + sampleWeight*(lane.bytes/seconds-lane.mean)}

@@ -246,3 +246,32 @@ func TestNoClaimedLagKeepsARateFromBeingMeasuredAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadIsProtectedOnlyInProportionToItsDeadlines(t *testing.T) {
+	const instantRate, bytesPerSecond = 40_000, 40_000 * 560
+	for name, test := range map[string]struct {
+		// deadlineCounts has one element for each second.
+		deadlineCounts  []uint64
+		lowest, highest float64
+	}{
+		"no deadline":                {[]uint64{0, 0}, 0, 0},
+		"a few deadlines":            {[]uint64{100, 100}, 0, 0.01},
+		"the instant load":           {[]uint64{instantRate, instantRate}, 1 / peers.MinSustainedShare, 1.6},
+		"a stall of the execution":   {[]uint64{instantRate, 0, 0}, 1, 1.6},
+		"a flood of deadlines":       {[]uint64{10 * instantRate}, 1, 1.6},
+		"long after an instant load": {append([]uint64{instantRate}, make([]uint64, 60)...), 0, 0.01},
+	} {
+		// An earlier epoch has left a count.
+		clock, count := &manualClock{now: time.Second}, uint64(1<<30)
+		runtime := environment.Runtime{Environment: clock, NeedsPreciseTime: func() bool { return true }, CountDeadlines: func() uint64 { return count }}
+		h := newHeadroom(runtime, fixture.NewCommittee(4), 0)
+		for _, deadlineCount := range test.deadlineCounts {
+			h.recordCommit(&protocol.BatchRef{Size: bytesPerSecond})
+			clock.now, count = clock.now+time.Second, count+deadlineCount
+			h.updateLimit(1)
+		}
+		if actual := h.getProtectedShare(); actual < test.lowest || actual > test.highest {
+			t.Errorf("%s: the protected share is %.3f, expected %.2f to %.2f", name, actual, test.lowest, test.highest)
+		}
+	}
+}

@@ -295,8 +295,7 @@ func (o *Origin) Tick() {
 		o.recordDelivery()
 	}
 	o.timing.SetOwnHeldWeight(o.lane.weight)
-	hasDeadlines := o.runtime.NeedsPreciseTime != nil && o.runtime.NeedsPreciseTime()
-	o.headroom.updateLimit(o.lanes.peers.UpdateLoadShare(o.headroom.isLoadHeavy(), hasDeadlines))
+	o.headroom.updateLimit(o.lanes.peers.UpdateLoadShare(o.headroom.isLoadHeavy(), o.headroom.getProtectedShare()))
 	o.lanes.updateCongestion(o.isCongested() || o.timing.GetLinkBacklog() > o.timing.GetTargetLatency())
 	if len(o.unordered) > 0 && o.unordered[0].isConflicting {
 		// An earlier process has used this incarnation.

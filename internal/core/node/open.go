@@ -58,6 +58,9 @@ func (n *Node) recoverState(config Config, recovery *storage.Recovery) error {
 	if user, isUser := config.Application.(application.PreciseTimeUser); isUser {
 		n.runtime.NeedsPreciseTime = user.NeedsPreciseTime
 	}
+	if counter, isCounter := config.Application.(application.DeadlineCounter); isCounter {
+		n.runtime.CountDeadlines = counter.CountDeadlines
+	}
 	epochs, err := n.loadEpochs(config)
 	if err != nil {
 		return err

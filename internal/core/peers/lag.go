@@ -19,10 +19,6 @@ const (
 	freeLagTimeouts   = 0.3
 	halfShareTimeouts = 0.9
 	maxLagTimeouts    = 3
-	// A voter is slow from a lag of slowLagTimeouts, until its lag has been within freeLagTimeouts for slowMemoryTimeouts.
-	// The stalls of a machine that keeps up on average stay below the first, and the last outlasts an overshoot of the share.
-	slowLagTimeouts    = 1.5
-	slowMemoryTimeouts = 2
 	// minAbsence is the silence from which a voter is absent, and has no lag.
 	minAbsence = 1500 * time.Millisecond
 	// maxRejoinTime is how long a voter may use its reserve after an absence.
@@ -56,8 +52,6 @@ type lagMeter struct {
 	unexecuted []certifiedSample
 	// reportedAt is the time of the last report.
 	reportedAt time.Duration
-	// slowUntil ends the period in which the voter is slow; see slowLagTimeouts.
-	slowUntil time.Duration
 	// reserveUntil ends the period in which the voter may use reserve.
 	reserveUntil time.Duration
 	reserve      tokenbucket.Bucket
@@ -94,34 +88,29 @@ func (t *Table) RecordOwnProgress(lastExecuted protocol.Sequence, isVoting bool)
 }
 
 // UpdateLoadShare returns the load share, from 0 to 1. It is called at each tick. The share is 1 unless isLoadHeavy.
-// A limit makes requests with deadlines expire, so with hasDeadlines only the lags of slow voters count.
-func (t *Table) UpdateLoadShare(isLoadHeavy, hasDeadlines bool) float64 {
+// Only a voter that returns from an absence causes a share below protectedShare. If that is above 1, it multiplies such a share.
+func (t *Table) UpdateLoadShare(isLoadHeavy bool, protectedShare float64) float64 {
 	// burstShare is the lowest share of the voters that the shared reserve may pay for.
 	burstShare := 1.0
+	rejoinShare := 1.0
 	share := 1.0
 	for _, voter := range t.committee.ListVoters() {
 		if !t.updateLag(voter, isLoadHeavy) || !isLoadHeavy {
 			continue
 		}
-		meter, now := &t.peers[voter].lag, t.clock.Now()
-		lagTimeouts := float64(meter.getLag()) / float64(t.committee.BaseTimeout)
-		if lagTimeouts >= slowLagTimeouts || now < meter.slowUntil && lagTimeouts > freeLagTimeouts {
-			meter.slowUntil = now + slowMemoryTimeouts*t.committee.BaseTimeout
-		}
-		if hasDeadlines && now >= meter.slowUntil {
-			continue
-		}
-		claimedShare := computeShare(lagTimeouts)
+		meter := &t.peers[voter].lag
+		claimedShare := computeShare(float64(meter.getLag()) / float64(t.committee.BaseTimeout))
 		switch {
-		case now < meter.reserveUntil:
-			share = min(share, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
+		case t.clock.Now() < meter.reserveUntil:
+			rejoinShare = min(rejoinShare, t.chargeReserve(&meter.reserve, rejoinReserveLimit, claimedShare))
 		case claimedShare > 0:
 			burstShare = min(burstShare, claimedShare)
 		default:
 			share = min(share, MinSustainedShare)
 		}
 	}
-	t.timing.loadShare = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, burstShare))
+	share = min(share, t.chargeReserve(&t.burstReserve, burstReserveLimit, max(burstShare, protectedShare)))
+	t.timing.loadShare = min(max(share, protectedShare), rejoinShare*max(protectedShare, 1), 1)
 	return t.timing.loadShare
 }
 

@@ -9,7 +9,6 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/testing/fixture"
 	"mirova.example/viewsync/internal/testing/knownbug"
-	"mirova.example/viewsync/internal/testing/require"
 )
 
 // lagModel is a cluster that certifies share blocks in each millisecond, seen by replica 0.
@@ -18,8 +17,8 @@ type lagModel struct {
 	table     *Table
 	certified float64
 	// shares delays the effect of a share by the time that admitted requests spend in queues.
-	shares       []float64
-	hasDeadlines bool
+	shares         []float64
+	protectedShare float64
 }
 
 func newLagModel(voterCount int) *lagModel {
@@ -36,7 +35,7 @@ func (m *lagModel) runTick(isLoadHeavy bool) float64 {
 	m.clock.now += m.table.timing.TickInterval()
 	m.certified += m.shares[0] * m.getTickMs()
 	m.table.Tick(0, protocol.Sequence(m.certified))
-	share := m.table.UpdateLoadShare(isLoadHeavy, m.hasDeadlines)
+	share := m.table.UpdateLoadShare(isLoadHeavy, m.protectedShare)
 	m.shares = append(m.shares[1:], share)
 	return share
 }
@@ -53,11 +52,10 @@ func (m *lagModel) reportProgress(voter protocol.MemberID, executed float64) {
 }
 
 // checkSlowVoter requires that a voter at speed, as a part of the unlimited rate, stays busy until duration, and lags by at
-// most maxLag from settlingTime on.
-func checkSlowVoter(t testing.TB, hasDeadlines bool, speed float64, settlingTime, duration, maxLag time.Duration) {
+// most one second from settlingTime on.
+func checkSlowVoter(t testing.TB, speed float64, settlingTime, duration time.Duration) {
 	for _, slowVoter := range []protocol.MemberID{0, 1} {
 		model := newLagModel(4)
-		model.hasDeadlines = hasDeadlines
 		var executed, longestLagMs float64
 		for startedAt := model.clock.now; model.clock.now-startedAt < duration; {
 			model.runTick(true)
@@ -71,9 +69,9 @@ func checkSlowVoter(t testing.TB, hasDeadlines bool, speed float64, settlingTime
 				model.reportProgress(slowVoter, executed)
 			}
 		}
-		if rate := executed / float64(duration.Milliseconds()); rate < 0.98*speed || longestLagMs > float64(maxLag.Milliseconds()) {
-			t.Errorf("with hasDeadlines=%t, voter %d at speed %.2f executed at %.2f with a lag of %.0f ms, expected its speed and at most %v",
-				hasDeadlines, slowVoter, speed, rate, longestLagMs, maxLag)
+		if rate := executed / float64(duration.Milliseconds()); rate < 0.98*speed || longestLagMs > 1000 {
+			t.Errorf("voter %d at speed %.2f executed at %.2f with a lag of %.0f ms, expected its speed and at most 1000 ms",
+				slowVoter, speed, rate, longestLagMs)
 		}
 	}
 }
@@ -83,46 +81,17 @@ const reserveOutlastingTime = 10 * time.Minute
 
 func TestClusterSettlesAtTheRateOfItsSlowestVoter(t *testing.T) {
 	for _, speed := range []float64{0.66, 0.7, 0.85, 0.95, 1} {
-		checkSlowVoter(t, false, speed, 0, reserveOutlastingTime, time.Second)
-		// The limit begins later, so the first lag is longer.
-		checkSlowVoter(t, true, speed, 0, reserveOutlastingTime, 1500*time.Millisecond)
-		checkSlowVoter(t, true, speed, 6*time.Second, reserveOutlastingTime, time.Second)
+		checkSlowVoter(t, speed, 0, reserveOutlastingTime)
 	}
 }
 
 // The load starts at once, so the lag overshoots in the first seconds.
 func TestVoterAtHalfSpeedFollowsABurst(t *testing.T) {
-	checkSlowVoter(t, false, 0.5, 3*time.Second, 30*time.Second, time.Second)
-	checkSlowVoter(t, true, 0.5, 8*time.Second, 30*time.Second, time.Second)
+	checkSlowVoter(t, 0.5, 3*time.Second, 30*time.Second)
 }
 
 func TestVoterAtHalfSpeedFollowsASustainedPeak(t *testing.T) {
-	knownbug.ExpectFailure(t, "R2049", func(t testing.TB) { checkSlowVoter(t, false, 0.5, 3*time.Second, reserveOutlastingTime, time.Second) })
-}
-
-func TestVoterThatStallsAndKeepsUpDoesNotLimitRequestsWithDeadlines(t *testing.T) {
-	const period, stall, longStall, longStallAt, duration = 2 * time.Second, 600 * time.Millisecond, 1200 * time.Millisecond, 20 * time.Second, time.Minute
-	for _, hasDeadlines := range []bool{false, true} {
-		model := newLagModel(4)
-		model.hasDeadlines = hasDeadlines
-		var executed float64
-		isLimitedByStall, isLimitedByLongStall := false, false
-		for model.clock.now < duration {
-			isLimited := model.runTick(true) < 1
-			currentStall := stall
-			if model.clock.now/period == longStallAt/period {
-				currentStall, isLimitedByLongStall = longStall, isLimitedByLongStall || isLimited
-			} else {
-				isLimitedByStall = isLimitedByStall || isLimited
-			}
-			if model.clock.now%period >= currentStall {
-				executed = model.certified
-			}
-			model.reportProgress(1, executed)
-		}
-		require.Equal(t, isLimitedByStall, !hasDeadlines)
-		require.Equal(t, isLimitedByLongStall, true)
-	}
+	knownbug.ExpectFailure(t, "R2049", func(t testing.TB) { checkSlowVoter(t, 0.5, 3*time.Second, reserveOutlastingTime) })
 }
 
 func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
@@ -164,7 +133,7 @@ func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {
 func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
 	for absence, expectedZeroTime := range map[time.Duration]time.Duration{0: 0, 3 * time.Second: maxRejoinTime - 1500*time.Millisecond} {
 		model := newLagModel(4)
-		model.table.UpdateLoadShare(false, false)
+		model.table.UpdateLoadShare(false, 0)
 		model.reportProgress(1, 0)
 		var zeroTime time.Duration
 		for returnAt := model.clock.now + absence; model.clock.now < time.Minute; {
@@ -184,7 +153,7 @@ func TestOnlyAReturningVoterKeepsTheShareAtZero(t *testing.T) {
 func TestTenVotersThatWereNotAbsentShareOneReserve(t *testing.T) {
 	const byzantineCount, turnTime, claimedLag = 10, 20 * time.Second, 1400 * time.Millisecond
 	model := newLagModel(31)
-	model.table.UpdateLoadShare(false, false)
+	model.table.UpdateLoadShare(false, 0)
 	var spentSeconds float64
 	for byzantineID := range protocol.MemberID(byzantineCount) {
 		model.reportProgress(byzantineID+1, 0)
@@ -205,5 +174,34 @@ func TestTenVotersThatWereNotAbsentShareOneReserve(t *testing.T) {
 	}
 	if spentSeconds < 8 || spentSeconds > 9 {
 		t.Errorf("the lags cost %.1f s below the sustained share, expected 8 to 9 s", spentSeconds)
+	}
+}
+
+func TestOnlyAReturningVoterLowersTheShareBelowTheProtectedOne(t *testing.T) {
+	for _, test := range []struct {
+		absence, expectedLimitedTime time.Duration
+		protectedShare, lowestShare  float64
+	}{
+		{protectedShare: 1.6, lowestShare: 1},
+		{protectedShare: 0.5, lowestShare: 0.5, expectedLimitedTime: 59 * time.Second},
+		{absence: 3 * time.Second, protectedShare: 1.6, lowestShare: 0, expectedLimitedTime: maxRejoinTime},
+	} {
+		model := newLagModel(4)
+		model.protectedShare = test.protectedShare
+		model.table.UpdateLoadShare(false, 0)
+		model.reportProgress(1, 0)
+		lowestShare, limitedTime := 1.0, time.Duration(0)
+		for returnAt := model.clock.now + test.absence; model.clock.now < time.Minute; {
+			if share := model.runTick(true); share < 1 {
+				lowestShare = min(lowestShare, share)
+				limitedTime += model.table.timing.TickInterval()
+			}
+			if model.clock.now >= returnAt {
+				model.reportProgress(1, 0)
+			}
+		}
+		if lowestShare != test.lowestShare || (limitedTime-test.expectedLimitedTime).Abs() > time.Second {
+			t.Errorf("%+v: the share was below 1 for %s, and fell to %.2f", test, limitedTime, lowestShare)
+		}
 	}
 }

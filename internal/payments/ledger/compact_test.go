@@ -90,4 +90,5 @@ func TestPreciseTimeIsNeededOnlyAfterARecentDeadline(t *testing.T) {
 		h.ledger.Execute(&application.Request{Context: h.block, Session: 1, Instructions: [][]byte{step.instruction}}, new(resultList))
 		require.Equal(t, h.ledger.NeedsPreciseTime(), step.expected)
 	}
+	require.Equal(t, h.ledger.CountDeadlines(), 1)
 }

@@ -10,6 +10,8 @@ type deadlineUse struct {
 	isRecent atomic.Bool
 	// latestTime is the time of the latest block with a deadline.
 	latestTime time.Time
+	// transferCount counts the executed transfers with a deadline.
+	transferCount atomic.Uint64
 }
 
 // preciseTimeDuration exceeds the time for which a gateway relies on its latest deadline.
@@ -31,3 +33,6 @@ func (u *deadlineUse) addInstruction(blockTime time.Time, hasDeadline bool) {
 
 // NeedsPreciseTime implements application.PreciseTimeUser.
 func (ledger *Ledger) NeedsPreciseTime() bool { return ledger.deadlineUse.isRecent.Load() }
+
+// CountDeadlines implements application.DeadlineCounter.
+func (ledger *Ledger) CountDeadlines() uint64 { return ledger.deadlineUse.transferCount.Load() }

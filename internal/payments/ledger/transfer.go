@@ -76,6 +76,9 @@ func (d *directory) checkAccounts(t *table, member int, transfer *payment.Instru
 // settleTransfer makes the remaining checks of an admitted transfer of request, moves its amount, and completes result.
 func (ledger *Ledger) settleTransfer(request *application.Request, transfer *resolvedTransfer, result *payment.Result) {
 	ledger.deadlineUse.addInstruction(request.Time, transfer.expiresAt != 0)
+	if transfer.expiresAt != 0 {
+		ledger.deadlineUse.transferCount.Add(1)
+	}
 	result.Reason = ledger.state.checkTransfer(request, transfer)
 	if result.Reason == payment.ReasonWrongEnvelopeKey && !result.IsUnfenced {
 		ledger.state.payers[request.Member].stopSession()
