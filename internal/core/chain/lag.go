@@ -38,10 +38,25 @@ func (c *Chain) IsBehind() bool {
 	return c.hasBacklog || c.GetDecidedID().Sequence-c.tip.Sequence > Window && !c.wasTipDecidedRecently()
 }
 
-// wasTipDecidedRecently takes the time of the last certificate at or below the tip, so that it is false within a gap.
-func (c *Chain) wasTipDecidedRecently() bool {
+// GetDeliveryLag returns for how long the block after the tip has been decided, if its header or a batch is missing, and
+// otherwise 0. It counts at most the time of the last maxLagBlockCount blocks.
+func (c *Chain) GetDeliveryLag() time.Duration {
+	count := c.countDecisionsThroughTip()
+	if next := c.GetDecidedEntry(c.tip.Sequence + 1); count == len(c.decisionTimes) || next != nil && !slices.Contains(next.Batches, nil) {
+		return 0
+	}
+	return c.runtime.Now() - c.decisionTimes[count].at
+}
+
+func (c *Chain) countDecisionsThroughTip() int {
 	count, _ := slices.BinarySearchFunc(c.decisionTimes, c.tip.Sequence+1, func(d decisionTime, sequence protocol.Sequence) int {
 		return cmp.Compare(d.sequence, sequence)
 	})
+	return count
+}
+
+// wasTipDecidedRecently takes the time of the last certificate at or below the tip, so that it is false within a gap.
+func (c *Chain) wasTipDecidedRecently() bool {
+	count := c.countDecisionsThroughTip()
 	return count > 0 && c.runtime.Now()-c.decisionTimes[count-1].at < maxLagRoundTrips*c.timing.Distance()
 }

@@ -74,6 +74,8 @@ type Engine struct {
 	blockInterval *cadence.Interval
 	// neededCertificateAt is when a certificate from a peer last advanced the state.
 	neededCertificateAt time.Duration
+	// sentToPausedAt is when this replica, as the leader, last sent a commit certificate to the paused replicas too.
+	sentToPausedAt time.Duration
 	// nextCheckpointAt is the time until which this replica, as a leader, may defer checkpoints.
 	nextCheckpointAt time.Duration
 	// earlyStaleLeaders holds the leaders whose proposal became stale before a slow voter could have prepared it.

@@ -20,7 +20,7 @@ func (e *Engine) shouldBroadcastVotes() bool {
 func (e *Engine) FillStatus(status *protocol.Status) {
 	status.BroadcastsVotes = e.shouldBroadcastVotes()
 	hasNeededCertificate := e.runtime.Now()-e.neededCertificateAt < neededTimeouts*e.committee.BaseTimeout
-	if !status.BroadcastsVotes || e.chain.IsBehind() || hasNeededCertificate {
+	if !status.BroadcastsVotes || e.lanes.IsPaused(e.identity.Self) || e.chain.IsBehind() || hasNeededCertificate {
 		return
 	}
 	count := 0
@@ -38,7 +38,7 @@ func (e *Engine) FillStatus(status *protocol.Status) {
 func (e *Engine) listLaggingMembers() (members []protocol.MemberID) {
 	for _, member := range e.committee.ListActive() {
 		status := e.peers.GetPeer(member).Status
-		isLagging := status != nil && e.peers.IsReachable(member) && status.LastCommitted+chain.Window < e.chain.Tip().Sequence
+		isLagging := status != nil && e.peers.IsReachable(member) && (status.LastCommitted+chain.Window < e.chain.Tip().Sequence || e.lanes.IsPaused(member))
 		if isLagging && !status.FormsCertificates && member != e.GetLeader() {
 			members = append(members, member)
 		}
@@ -46,16 +46,27 @@ func (e *Engine) listLaggingMembers() (members []protocol.MemberID) {
 	return members
 }
 
+// isReplayingOnFullLink excludes a member in a state transfer, which can vote as soon as that ends.
+func (e *Engine) isReplayingOnFullLink(member protocol.MemberID, status *protocol.Status) bool {
+	return e.lanes.IsPaused(member) && status.Demand == protocol.TransferDemand{}
+}
+
 // sendCertificate leaves out the replicas that form their own, but only while several blocks are in flight.
-// Otherwise the link has room, and no later certificate would make up for a lost vote.
+// Otherwise the link has room, and no later certificate would make up for a lost vote. Meanwhile a replica that replays
+// on a full link gets only two commit certificates in each status interval, since it lacks the blocks for a vote.
 func (e *Engine) sendCertificate(certificate *protocol.Certificate) {
 	if e.relayCertificate(certificate) {
 		return
 	}
 	isPipelined := e.view.lastProposed != nil && e.view.lastProposed.Sequence > certificate.Block.Sequence
+	isForPaused := certificate.Phase == protocol.PhaseCommit && e.runtime.Now()-e.sentToPausedAt >= e.timing.StatusInterval()/2
+	if isForPaused {
+		e.sentToPausedAt = e.runtime.Now()
+	}
 	var excluded []protocol.MemberID
 	for _, member := range e.committee.ListActive() {
-		if status := e.peers.GetPeer(member).Status; isPipelined && status != nil && status.FormsCertificates {
+		status := e.peers.GetPeer(member).Status
+		if isPipelined && status != nil && (status.FormsCertificates || !isForPaused && e.isReplayingOnFullLink(member, status)) {
 			excluded = append(excluded, member)
 		}
 	}

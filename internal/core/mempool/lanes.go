@@ -119,10 +119,18 @@ func (l *Lanes) getReceiverState(member protocol.MemberID) protocol.ReceiverStat
 	return protocol.ReceiverCurrent
 }
 
+// IsPaused reports whether member, which may be this replica, has asked for no pushes.
+func (l *Lanes) IsPaused(member protocol.MemberID) bool {
+	if member == l.peers.Self() {
+		return l.state == protocol.ReceiverPaused
+	}
+	return l.getReceiverState(member) == protocol.ReceiverPaused
+}
+
 // pushBatch sends batch to every member that is neither in excluded nor paused.
 func (l *Lanes) pushBatch(batch *protocol.Batch, excluded ...protocol.MemberID) {
 	for _, member := range l.committee.ListActive() {
-		if l.getReceiverState(member) == protocol.ReceiverPaused {
+		if l.IsPaused(member) {
 			excluded = append(excluded, member)
 		}
 	}

@@ -189,6 +189,7 @@ func (n *Node) getLogPosition() backfill.Position {
 	stored := n.pipeline.Stored()
 	return backfill.Position{
 		Top:               backfill.Anchor{Sequence: stored.Sequence, BlockHash: stored.BlockHash, ResultChain: stored.ResultChain},
-		InstalledSequence: n.pipeline.InstalledSequence(), IsCatchingUp: n.pipeline.IsPaused() || n.chain.IsBehind(), HasBacklog: n.pipeline.HasBacklog(),
+		InstalledSequence: n.pipeline.InstalledSequence(), IsCatchingUp: n.pipeline.IsPaused() || n.chain.IsBehind(),
+		HasBacklog: n.pipeline.HasBacklog() || n.chain.GetDeliveryLag() > n.peers.Timing().StatusInterval(),
 	}
 }

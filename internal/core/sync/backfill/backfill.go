@@ -53,7 +53,7 @@ type Position struct {
 	// InstalledSequence is that of the last snapshot that this process installed. It may be above Top.
 	InstalledSequence protocol.Sequence
 	IsCatchingUp      bool
-	// HasBacklog is set while execution trails the tip. It starts no task and cancels none.
+	// HasBacklog is set while execution trails the tip, or committed blocks are late. It starts no task and cancels none.
 	HasBacklog bool
 }
 

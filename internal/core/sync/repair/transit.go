@@ -82,14 +82,22 @@ func (t *transit) getDeliveryWait(entry *chain.Entry) time.Duration {
 
 func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip().Sequence }
 
+// isBehindOnFullLink holds from a lag of one timeout, and then until the lag is that of a single fetch. A queued push is not
+// late, but the replay reaches its batch first. The copies would then take the spare capacity of the link for ever.
+func (t *transit) isBehindOnFullLink() bool {
+	timing, timeout, lag := t.Peers.Timing(), t.Peers.Committee().BaseTimeout, t.Chain.GetDeliveryLag()
+	fetchTime := max(timing.StatusInterval(), timing.Distance()+timing.StatusInterval()/2)
+	return lag > fetchTime && (t.isPaused || lag > timeout && timing.GetQueueAllowance(timeout) > timeout/2)
+}
+
 // tick pauses the pushes once delivery has been late for a timeout. Pushes and fetches then compete for the link,
-// and would deliver each batch twice. A transfer needs the pushes, or it would end as far behind as it took.
+// and would deliver each batch twice. A transfer keeps them unless its link is full, or it would end as far behind as it took.
 func (t *transit) tick() {
 	t.recordDeliveries()
 	if t.isLate = t.isDeliveryLate(); !t.isLate || t.isTransferring() {
 		t.timelyAt = t.Runtime.Now()
 	}
-	isPaused := t.Runtime.Now()-t.timelyAt > t.Peers.Committee().BaseTimeout
+	isPaused := t.Runtime.Now()-t.timelyAt > t.Peers.Committee().BaseTimeout || t.isBehindOnFullLink()
 	if isPaused && !t.isPaused {
 		t.Runtime.Mark("pushes_paused")
 	}
