@@ -146,7 +146,7 @@ Most of the killed firms' generators had not worked off their backlog when a run
 | Cores of the median replica meanwhile | 0.75, 0.74 | 0.98, 1.00 |
 | Their rejoin: half / 90% / last, s | 1.06 / 1.45 / 1.80, 1.02 / 1.37 / 1.57 | 1.23 / 1.84 / 2.43, 1.25 / 1.76 / 1.97 |
 
-**The busiest firm waits for seconds with both builds** while 33 are away. It sends 9,300 payments a second. Its queue was not traced, so R3304 stays open.
+**The busiest firm waits for seconds with both builds** while 33 are away. It sends 9,300 payments a second. [A later trace](bugs/r3304-slow-needed-voter.md#the-busiest-firm) showed that its generator had exceeded the connection limit of its gateway.
 
 ## What stands in the way
 

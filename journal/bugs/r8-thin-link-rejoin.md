@@ -77,3 +77,35 @@ instructions a second, on links of 250 and 500 KB/s that also carry 125 proposal
 snapshot every 0.8 s. Each transfer resumed the pushes before their pause had begun.
 
 **Failed attempt.** A transfer no longer restarted the timer of that pause. The same seeds took 10.4, 16.6 and 16.8 s. The failing seeds are now the schedules `*_second_seed`, as expected failures, and the original ones still must pass.
+
+## A flood that leaves some of the link
+
+A replica without an outage receives 101 to 103% of the rejoiner's link in `rejoin_4_mbit`, and 220% in `rejoin_2_mbit` and `rejoin_lossy_31`. With a flood of 280 requests a second in place of 345, the first has a seventh of its link to spare,
+and its rejoins still lasted as long as the flood. So that case was a bug of its own. Three things took the spare capacity:
+
+| Cause | Change |
+|---|---|
+| The pushes queued behind the replay, which then fetched the same batches. They did not count as late, because the link was full, and each transfer ended a pause | The pushes also pause once a decided block has been missing for T on a full link. Any pause lasts until the lag is that of one fetch |
+| Backfill started whenever the replica came within 64 blocks, and took up to half of the link | It starts no task while a decided block has been missing for T/5 |
+| Certificates, or the votes for them, took 13% of the link | A paused follower gets no votes, and outside a transfer only one commit certificate in T/10 |
+
+| Seconds, over consecutive seeds | Before | After |
+|---|---|---|
+| `rejoin_4_mbit`, 48 seeds | Up to 16.1; five over 10 | Up to 8.4 |
+| The same with 280 requests a second, 12 seeds | Up to 16.4; three over 10 | Up to 2.9 |
+| `rejoin_beside_no_ops`, 12 seeds | Up to 6.9 | Up to 5.8 |
+| `rejoin_2_mbit`, 12 seeds | 8.2 to 9.3 | 8.4 to 10.3; two over 10 |
+
+| Prototype, 24 or more seeds of `rejoin_4_mbit` | Result |
+|---|---|
+| Any one of the three changes left out | Up to 15.8 to 16.6 s |
+| A transfer still ends the pause | Up to 10.0 to 13.4 s |
+| Blocks 40 ms apart while a returned voter lags, in place of the fewer certificates | Up to 7.2 s. Not kept, because a faulty voter could lengthen everybody's latency |
+| Fewer certificates during a transfer too | Up to 8.0 s, but `rejoin_beside_no_ops` exceeded 10 s under 6 of 12 seeds |
+| The simulator drops queued pushes after 0.3 s, as the transport does | No difference |
+
+**Cost.** A paused follower sends a COMMIT only for the last block of a burst. A transfer on a full link runs without pushes, so the replica fetches those batches afterwards.
+
+**Tests.** `TestRejoinBesideAFloodThatAlmostFillsTheLinkEndsUnderEverySeed` runs twelve seeds, of which three fail without the change. `rejoin_4_mbit_second_seed` is an ordinary schedule now.
+
+**Still open** is a flood that exceeds the link. `rejoin_2_mbit` meets its 10 s only because its flood ends after about 8 s. In `rejoin_4_mbit` the replica can fall behind again once it receives pushes and votes.
