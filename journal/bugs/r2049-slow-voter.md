@@ -29,3 +29,7 @@ A lower limit would only move this bug, and bring back [R3302](r3302-pinned-admi
 One was stopped for 80% of the time. It made three and five transfers in two runs, was at most 4.7 and 2.8 s behind, and did not vote for about a third of the time.
 
 **Test.** `TestVoterAtHalfSpeedFollowsASustainedPeak` is expected to fail. `TestVoterAtHalfSpeedFollowsABurst` has the first 30 s.
+
+## On 31 machines
+
+**The question.** Does the instant load of 40,000 a second stay unlimited on machines with real steal time, and is a throttled voter carried under it? One shared machine does not reach the 12 MiB/s from which the rule applies, and the load needs its 31 firms.
