@@ -64,7 +64,7 @@ The instant load is above the 12 MiB/s from which origins admit less for a laggi
 |---|---|
 | A higher threshold for every load | A cluster whose real peak is below it would no longer wait for its slowest voter |
 | Limiting only a saturated origin | The slow voter is not in the quorum, so no origin is saturated in the case that the limit is for |
-| **While requests have deadlines, only a returning voter lowers admission below 34 MiB/s** | Built, and [later replaced](bugs/r2049-slow-voter.md), since it left a slow voter behind |
+| **While requests have deadlines, only a returning voter lowers admission below 34 MiB/s** | Built. The protected rate [now follows the number of deadlines](bugs/r2049-slow-voter.md) |
 
 Its gain is not measured by itself: the only pair of runs with and without a limit had the generator's fault, with 44% and 34% expired. The cost is that a voter which cannot follow such a load falls behind.
 Any member can make the ledger report deadlines for 10 minutes. Ten replicas that restarted under the instant load rejoined in 0.65 / 0.75 / 0.95 s (half / 90% / last), in one run.

@@ -85,7 +85,7 @@ and its rejoins still lasted as long as the flood. So that case was a bug of its
 
 | Cause | Change |
 |---|---|
-| The pushes queued behind the replay, which then fetched the same batches. They did not count as late, because the link was full, and each transfer ended a pause | The pushes also pause once a decided block has been missing for T on a full link. Any pause lasts until the lag is that of one fetch |
+| The pushes queued behind the replay, which then fetched the same batches. They did not count as late, because the link was full, and each transfer ended a pause | The pushes also pause once a replica that is too far behind to vote has lacked a decided block for T on a full link. Any pause lasts until the lag is that of one fetch |
 | Backfill started whenever the replica came within 64 blocks, and took up to half of the link | It starts no task while a decided block has been missing for T/5 |
 | Certificates, or the votes for them, took 13% of the link | A paused follower gets no votes, and outside a transfer only one commit certificate in T/10 |
 
@@ -93,7 +93,7 @@ and its rejoins still lasted as long as the flood. So that case was a bug of its
 |---|---|---|
 | `rejoin_4_mbit`, 48 seeds | Up to 16.1; five over 10 | Up to 8.4 |
 | The same with 280 requests a second, 12 seeds | Up to 16.4; three over 10 | Up to 2.9 |
-| `rejoin_beside_no_ops`, 12 seeds | Up to 6.9 | Up to 5.8 |
+| `rejoin_beside_no_ops`, 12 seeds | Up to 6.9 | Up to 5.9 |
 | `rejoin_2_mbit`, 12 seeds | 8.2 to 9.3 | 8.4 to 10.3; two over 10 |
 
 | Prototype, 24 or more seeds of `rejoin_4_mbit` | Result |
@@ -102,6 +102,7 @@ and its rejoins still lasted as long as the flood. So that case was a bug of its
 | A transfer still ends the pause | Up to 10.0 to 13.4 s |
 | Blocks 40 ms apart while a returned voter lags, in place of the fewer certificates | Up to 7.2 s. Not kept, because a faulty voter could lengthen everybody's latency |
 | Fewer certificates during a transfer too | Up to 8.0 s, but `rejoin_beside_no_ops` exceeded 10 s under 6 of 12 seeds |
+| A replica that still votes pauses too | Up to 8.4 s, but the backlog of a split of two minutes did not drain under 22 of 32 seeds |
 | The simulator drops queued pushes after 0.3 s, as the transport does | No difference |
 
 **Cost.** A paused follower sends a COMMIT only for the last block of a burst. A transfer on a full link runs without pushes, so the replica fetches those batches afterwards.

@@ -53,9 +53,10 @@ func (m *lagModel) reportProgress(voter protocol.MemberID, executed float64) {
 
 // checkSlowVoter requires that a voter at speed, as a part of the unlimited rate, stays busy until duration, and lags by at
 // most one second from settlingTime on.
-func checkSlowVoter(t testing.TB, speed float64, settlingTime, duration time.Duration) {
+func checkSlowVoter(t testing.TB, speed, protectedShare float64, settlingTime, duration time.Duration) {
 	for _, slowVoter := range []protocol.MemberID{0, 1} {
 		model := newLagModel(4)
+		model.protectedShare = protectedShare
 		var executed, longestLagMs float64
 		for startedAt := model.clock.now; model.clock.now-startedAt < duration; {
 			model.runTick(true)
@@ -81,17 +82,21 @@ const reserveOutlastingTime = 10 * time.Minute
 
 func TestClusterSettlesAtTheRateOfItsSlowestVoter(t *testing.T) {
 	for _, speed := range []float64{0.66, 0.7, 0.85, 0.95, 1} {
-		checkSlowVoter(t, speed, 0, reserveOutlastingTime)
+		checkSlowVoter(t, speed, 0, 0, reserveOutlastingTime)
 	}
 }
 
 // The load starts at once, so the lag overshoots in the first seconds.
 func TestVoterAtHalfSpeedFollowsABurst(t *testing.T) {
-	checkSlowVoter(t, 0.5, 3*time.Second, 30*time.Second)
+	checkSlowVoter(t, 0.5, 0, 3*time.Second, 30*time.Second)
 }
 
 func TestVoterAtHalfSpeedFollowsASustainedPeak(t *testing.T) {
-	knownbug.ExpectFailure(t, "R2049", func(t testing.TB) { checkSlowVoter(t, 0.5, 3*time.Second, reserveOutlastingTime) })
+	knownbug.ExpectFailure(t, "R2049", func(t testing.TB) { checkSlowVoter(t, 0.5, 0, 3*time.Second, reserveOutlastingTime) })
+}
+
+func TestSlowVoterFollowsTheInstantLoad(t *testing.T) {
+	knownbug.ExpectFailure(t, "R2049", func(t testing.TB) { checkSlowVoter(t, 0.85, 1.6, 0, time.Minute) })
 }
 
 func TestFalseLagsOfTenVotersLeaveSixtyPercent(t *testing.T) {

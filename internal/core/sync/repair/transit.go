@@ -84,10 +84,11 @@ func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip()
 
 // isBehindOnFullLink holds from a lag of one timeout, and then until the lag is that of a single fetch. A queued push is not
 // late, but the replay reaches its batch first. The copies would then take the spare capacity of the link for ever.
+// It never begins while this replica can vote, or all voters of a cluster with full links would pause together.
 func (t *transit) isBehindOnFullLink() bool {
 	timing, timeout, lag := t.Peers.Timing(), t.Peers.Committee().BaseTimeout, t.Chain.GetDeliveryLag()
 	fetchTime := max(timing.StatusInterval(), timing.Distance()+timing.StatusInterval()/2)
-	return lag > fetchTime && (t.isPaused || lag > timeout && timing.GetQueueAllowance(timeout) > timeout/2)
+	return lag > fetchTime && (t.isPaused || lag > timeout && t.Chain.IsBehind() && timing.GetQueueAllowance(timeout) > timeout/2)
 }
 
 // tick pauses the pushes once delivery has been late for a timeout. Pushes and fetches then compete for the link,
