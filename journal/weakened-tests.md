@@ -161,7 +161,7 @@ A model that wrote none of these changes reviewed those that had no independent 
 | The client record: a `future_date` and a status change fence for one window (47735b5a) | **Weaker,** with the system. Restored as two expected failures of [W3017](bugs/w3017-conditions-of-the-promises.md) |
 | The client record: `invalid_amount` of v0.4.0, and W61 (fb2d06cf, 2bc4ac3e) | As strict. Both apply only before the upgrade's end, and the first still needs a requested cancellation |
 | The client record: `reservation_limit` (58142a68) | The old check was wrong, but the new one accepts a refusal below the limit, and no test had that limit. `TestParticipantIsRefusedOnlyAbove256Reservations` now has; passes |
-| The stored schedules (93f6c466, 8eea99b9, 9678b278) | `rejoin_2_mbit` and `p99_slow_uplink` are no evidence, since other seeds fail. Their bugs keep expected failures with the original bounds |
+| The stored schedules (93f6c466, 8eea99b9, 9678b278) | `rejoin_4_mbit` now must pass under twelve seeds. `rejoin_2_mbit` and `p99_slow_uplink` are no evidence, since other seeds fail; their bugs keep expected failures with the original bounds |
 | The headroom for a rejoin (6563c7de to 65d9553d) | Weaker. The test now outlasts the reserves, and a voter at half speed is an expected failure of R2049 |
 | The lowest admission (18baad50) | Stricter: the system must carry more |
 | The onset of loss: a later rise of the rate (55e47b6f) | The test is unchanged. At one failure in 300 seeds, over a quarter of all changes to the timing will fail its 100 |
@@ -175,7 +175,7 @@ A model that wrote none of these changes reviewed those that had no independent 
 
 ## Changes after v0.5.0
 
-The same review read every removed or changed line in existing tests and scenarios, up to aad2091e. Those not listed follow a changed interface or rule, or are stricter.
+The same review read every removed or changed line in existing tests and scenarios, up to 5fefabac. Those not listed follow a changed interface or rule, or are stricter.
 
 | Change | Verdict |
 |---|---|
@@ -189,3 +189,7 @@ The same review read every removed or changed line in existing tests and scenari
 | The tokens' load accepts unknown outcomes (0fb72c07) | As strict: one for each sender, and it now compares IDs in place of counts |
 | The loop's meter counts deferred charges; the sealer's test of polling is deleted | Both follow their mechanisms. New tests bound the deferral and the age of the owners |
 | The expected failures of W4 and W251 (56649d94) | Each moved to the gateway, where its fix is |
+| The mixed encodings of W251 are now saved under version 1 (48216228) | Weaker: the old case still pays again, and had no test. Restored; **fails**: [W251](bugs/w251-misread-id-with-character-references.md) |
+| The slow voter's cases with deadlines are deleted (6857a9e6, 5fefabac) | They tested a rule that was undone. The case that no longer holds is an expected failure of R2049, with a bound of 1 s |
+| A leaked client key: the owner connects with the gateway key (4f7bb5e0) | As strict: the old case stays an expected failure of X3108 |
+| A successor's dated payment no longer bypasses an offline block (929cd820) | The old test required what could pay twice. The wait is now asserted |
