@@ -189,7 +189,7 @@ The same review read every removed or changed line in existing tests and scenari
 | The tokens' load accepts unknown outcomes (0fb72c07) | As strict: one for each sender, and it now compares IDs in place of counts |
 | The loop's meter counts deferred charges; the sealer's test of polling is deleted | Both follow their mechanisms. New tests bound the deferral and the age of the owners |
 | The expected failures of W4 and W251 (56649d94) | Each moved to the gateway, where its fix is |
-| The mixed encodings of W251 are now saved under version 1 (48216228) | Weaker: the old case still pays again, and had no test. Restored; **fails**: [W251](bugs/w251-misread-id-with-character-references.md) |
+| The mixed encodings of W251 are now saved under version 1 (48216228) | The old case, in which a later gateway saves the ID, had no test. Restored; passes. What remains of [W251](bugs/w251-misread-id-with-character-references.md) has no expected failure |
 | The slow voter's cases with deadlines are deleted (6857a9e6, 5fefabac) | They tested a rule that was undone. The case that no longer holds is an expected failure of R2049, with a bound of 1 s |
 | A leaked client key: the owner connects with the gateway key (4f7bb5e0) | As strict: the old case stays an expected failure of X3108 |
 | A successor's dated payment no longer bypasses an offline block (929cd820) | The old test required what could pay twice. The wait is now asserted |

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -41,13 +40,13 @@ func TestMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
 	withoutLookups.requireOutcomes("settled settled settled", newPaymentOfFile("MÖRZ-5", "1"), newPaymentOfFile("MÄRZ-5", "2"), newPaymentOfFile("工资二月", "1"))
 }
 
-// submit of v0.3.0 can still garble an ID under the latest protocol version, here by Windows-1252 and then macintosh.
-func TestIDThatTwoEncodingsGarbledUnderTheLatestVersionDoesNotPayAgain(t *testing.T) {
+// submit of v0.3.0 can also send a garbled ID to a later gateway. This one has had Windows-1252 and then macintosh.
+func TestIDThatTwoEncodingsGarbledAtALaterGatewayDoesNotPayAgain(t *testing.T) {
 	t.Parallel()
 	payer := startScriptedCluster(t, func(*scriptedCluster) {}).startPayer()
 	payer.requireSettled(newPayment("M√É‚ÄûRZ-5", "1"))
 	resent := payer.newScopedCaller("pay").submitBatch(newPaymentOfFile("MÄRZ-5", "1"))[0]
-	knownbug.ExpectFailure(t, "W251", func(t testing.TB) { require.Equal(t, resent.Reason, "duplicate_id") })
+	require.Equal(t, resent.Reason, "duplicate_id")
 }
 
 func TestReturnWithAMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
