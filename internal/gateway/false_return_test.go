@@ -13,6 +13,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -105,4 +106,27 @@ func TestReturnOfAnOfflineOriginalIsDeliveredAsUnchecked(t *testing.T) {
 	require.Equal(t, callEndpoint[api.StreamPage](payer, http.MethodGet, path, nil, http.StatusOK).Payments[0].ReturnWarning, api.ReturnUnchecked)
 	cluster.missingSequence.Store(0)
 	require.Equal(t, payer.listReturnWarnings(), "r:")
+}
+
+func TestReturnThatAPredecessorReceivedIsUnchecked(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	former := cluster.startPayer()
+	position := former.requireSettled(newPayment("p", "1"))
+	_, end := former.readStream("incoming=true")
+	cluster.signReturn(1, "r", 101, position, "p", 0)
+	successor := cluster.startSuccessor()
+	// The message names the cursor of the former member last.
+	failure := successor.client.Call(t.Context(), http.MethodGet, "/v1/stream/page?incoming=true&cursor="+end.Cursor, nil, nil)
+	_, choice, _ := strings.Cut(failure.Error(), ", or ")
+	page := callEndpoint[api.StreamPage](successor, http.MethodGet, "/v1/stream/page?incoming=true&cursor="+strings.Fields(choice)[0], nil, http.StatusOK)
+	require.Equal(t, page.Payments[0].ReturnWarning, api.ReturnUnchecked)
+}
+
+func TestReturnToAnotherAccountOfThePayerHasAWarning(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer, sent := cluster.startPayer(), newPayment("p", "1")
+	sent.Debtor = getAccountID(replicaCount)
+	cluster.signReturn(1, "r", 100, payer.requireSettled(sent), "p", 0)
+	warnings := payer.listReturnWarnings()
+	knownbug.ExpectFailure(t, "W2007", func(t testing.TB) { require.Equal(t, warnings, "r:unknown_original") })
 }

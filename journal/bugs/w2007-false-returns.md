@@ -31,6 +31,7 @@ It finds those by one scan of the member's incoming payments since the original,
 **Cost.** One read of the statement index or of history for each received return, and that scan. A check takes at most a second. Checks may use 3 s at once, and then a fifth of a stream's time and 2 ms for each return.
 A busy member's returns are therefore `unchecked` for a while after a restart. The log holds a million returns, and 4,096 for one original. A CSV statement has one more column.
 
-**What remains.** A return of a former member's payment is always `unchecked`. Exports, offline statements and gateways of v0.5.0 give no warning. The accounts of a return are not compared with its original's.
+**What remains.** A return of a former member's payment is always `unchecked`. Exports, offline statements and gateways of v0.5.0 give no warning. The accounts of a return are not compared with its original's, because a bank code may
+stand for an IBAN in either (`TestReturnToAnotherAccountOfThePayerHasAWarning` is expected to fail).
 
 **Tests.** `internal/gateway/false_return_test.go`, whose first case was expected to fail.

@@ -161,6 +161,10 @@ func (s *selection) selectPayment(ctx context.Context, entry *query.Entry) (*api
 	ordered, err := decodeEntry(entry, s.Currency, s.Keyring)
 	if ordered != nil && ordered.Original != nil {
 		ordered.ReturnWarning = s.returnChecker.CheckEntry(ctx, *entry)
+		// The checker has only the member's own payments.
+		if former := s.owner.predecessor; former != nil && ordered.CreditorMember != nil && *ordered.CreditorMember == former.Identity.Member {
+			ordered.ReturnWarning = api.ReturnUnchecked
+		}
 	}
 	if ordered == nil || s.documents == nil {
 		return ordered, err
