@@ -117,3 +117,17 @@ CPU and 0.7 GB, 800% took 22 s and 1.9 GB, and 3000% took 25 s and 5.2 GB, so it
 
 Seeds 1 to 1,000,000 with liars, at 4 to 10 replicas: no violation. 877,145 completed a view change, 168,397 a
 transfer and 31,748 a recovery. At 31 replicas, 9,918 of seeds 1 to 10,000 ran before a time limit, with no violation.
+
+## Results after the speed work of v0.6.0
+
+Every seed had Byzantine replicas, and none failed. No correct replica of the 60,000 seeds suspected a leader for an `omission`, so only scripted tests cover that rule.
+
+| Commit | Replicas | First seed | Seeds | Longest time from the heal until all vote and all is saved |
+|---|---|---|---|---|
+| 05b86092 | 4 to 10 | 21000001 | 43,236 | 14.6 s |
+| 11acc463 | 4 to 10 | 21100001 | 60,000 | 15.1 s |
+| 5a0e4797 | 4 to 10 | 21200001 | 19,820 | 16.6 s |
+| 05b86092 | 100 | 22000001 | 15 | 2.3 s |
+| 11acc463 | 100 | 22100001 | 11 | 32.5 s, in seed 22100006, which was not examined |
+
+A seed of 100 replicas took one to four minutes on a busy machine, and up to 6.5 GB.

@@ -37,6 +37,8 @@ With fast disks the ordinary deadline comes first. No message changed.
 | A leader that saturates the disks and stops proposing 0.6 s after the submission | 3.3 s | 6.3 s |
 | A correct leader beside two floods, the longest wait | 2.6 s | 6.9 s |
 
+Seven real replicas with syncs of 120 ms, 2.5 times the load that they could save and two flooding members kept their view in two runs, and nobody suspected an omission.
+
 **Still open.** At 3 MB/s, which is less than the standard load needs, even a correct leader exceeds the bound. By calculation, a faulty leader that ignores its limit on the weight in flight can still queue 64 MiB of writes before a view change.
 
 **Tests.** `TestPaymentBoundHoldsBesideACensorWhoseBlocksSaturateTheDisks` has the ordinary bound at 8 MB/s, and an expected failure at 3 MB/s. `TestCorrectLeaderOmitsNoLaneBesideFloodsThatSaturateTheDisks` holds the other side.
