@@ -49,4 +49,5 @@ The saved ID's length bounds that search. After 50,000 spellings it refuses.
 **What remains.** If `submit` of v0.3.0 or earlier has sent the file after the activation of version 5, only one encoding is covered, without character references. A predecessor's garbled IDs are not searched.
 
 **Tests.** `internal/gateway/misread_test.go`, whose mixed encodings were expected to fail. That ID is now saved under version 1, as the release that garbled it would have done.
-`TestIDThatTwoEncodingsGarbledAtALaterGatewayDoesNotPayAgain` has the original case, and passes. What remains has no test.
+`TestIDThatTwoEncodingsGarbledAtALaterGatewayDoesNotPayAgain` has the original case, and passes because no epoch of its cluster shows version 5.
+`TestIDThatTwoEncodingsGarbledAfterTheScanDoesNotPayAgain` is the expected failure of what remains.
