@@ -14,6 +14,8 @@ const (
 	delaysPerTimeout = 12
 	// memoryTimeouts is the period, in base timeouts, of a peer's distance. A sample counts for at most two.
 	memoryTimeouts = 10
+	// outageTimeouts without a sample end that memory, since the outage may have changed the route.
+	outageTimeouts = 4
 	// lossMemoryTimeouts is that period for packet loss. Two of them and the transport's meter of 1 s end within 10 s.
 	lossMemoryTimeouts = 8
 	// minDistanceSampleCount excludes the slow first exchanges of a process from the distance.
@@ -40,11 +42,16 @@ type link struct {
 	distance, lossDelay extremes
 	// queueingDelay is the moving average of the time by which a round trip exceeds the distance.
 	queueingDelay time.Duration
+	sampledAt     time.Duration
 }
 
 func (l *link) addSample(now, baseTimeout, roundTrip time.Duration, loss protocol.LossRate) {
 	lossPercent := float64(max(loss, 0)) / float64(protocol.LossPercent)
 	l.lossDelay.addSample(now, lossMemoryTimeouts*baseTimeout, time.Duration(min(lossPercent*float64(delayPerLossPercent), float64(maxLossDelay))))
+	if now-l.sampledAt > outageTimeouts*baseTimeout {
+		l.distance = extremes{}
+	}
+	l.sampledAt = now
 	l.distance.addSample(now, memoryTimeouts*baseTimeout, roundTrip)
 	l.roundTrip.AddSample(min(roundTrip+l.lossDelay.getHighest(), baseTimeout))
 	l.queueingDelay += (min(roundTrip-l.distance.getLowest(), baseTimeout/queueingLimitDivisor) - l.queueingDelay) / queueingSampleCount

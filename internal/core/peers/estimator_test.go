@@ -96,9 +96,11 @@ func TestCommitRateDoesNotGrowWithTheRoundTrip(t *testing.T) {
 }
 
 func TestDistanceFollowsALongerRouteAfterAnOutage(t *testing.T) {
-	table, runFor := newObservingTable()
-	runFor(time.Second, newEqualStates(near))
-	runFor(20*time.Second, newEqualStates(0))
-	runFor(time.Second, newEqualStates(distant))
-	require.Equal(t, table.timing.Distance(), distant)
+	for outage, expected := range map[time.Duration]time.Duration{time.Second: near, 3 * time.Second: distant, 20 * time.Second: distant} {
+		table, runFor := newObservingTable()
+		runFor(time.Second, newEqualStates(near))
+		runFor(outage, newEqualStates(0))
+		runFor(time.Second, newEqualStates(distant))
+		require.Equal(t, table.timing.Distance(), expected)
+	}
 }

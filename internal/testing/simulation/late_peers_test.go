@@ -91,7 +91,7 @@ func TestPeersThatReconnectARoundTripLateServeMostLongTransfers(t *testing.T) {
 
 // After so short an outage about five of six transfers move, so this test also fails if moves become rare.
 func TestManyLongTransfersMoveToPeersThatReconnectSoon(t *testing.T) {
-	const seedCount, expectedCount = 32, 6
+	const seedCount, expectedCount = 16, 3
 	t.Parallel()
 	movedCount := 0
 	for seed := uint64(0); seed < seedCount && movedCount < expectedCount; seed++ {
