@@ -190,14 +190,20 @@ func TestLatePeersDoNotRestartADownloadOverAFullLink(t *testing.T) {
 	})
 }
 
-// Without BBR, six connections of about 110 KB/s deliver the state within ConvergenceTimeout, and four do not.
+// Without BBR and stripes, six connections of about 110 KB/s deliver the state within ConvergenceTimeout, and four do not.
 func TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown(t *testing.T) {
-	for name, usesBBR := range map[string]bool{"with BBR": true, "without BBR": false} {
+	routes := map[string]Route{"with BBR": {UsesBBR: true}, "without BBR": {UsesStripes: true}, "without BBR, from peers of v0.5.0": {}}
+	for name, route := range routes {
 		t.Run(name, func(t *testing.T) {
 			config := longTransferConfig
 			config.StateChunkCount = 36
+			isFixed := route.UsesBBR || route.UsesStripes
+			if !isFixed {
+				config.StateChunkCount = 48 // With 36, the luckiest seeds come close to the bound.
+			}
 			runSchedule(t, config, func(s *Simulation) {
-				isolateDistantRejoiner(s, Route{ExtraDelay: 75 * time.Millisecond, PacketLossRate: 0.07, UsesBBR: usesBBR})
+				route.ExtraDelay, route.PacketLossRate = 75*time.Millisecond, 0.07
+				isolateDistantRejoiner(s, route)
 				saveMegabytes(s, 10)
 				s.Crash(4, 5)
 				s.Heal()
@@ -208,7 +214,7 @@ func TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown(t *testing.T) {
 						t.Errorf("the transfer took %v, expected at most %v", elapsed, ConvergenceTimeout)
 					}
 				}
-				if usesBBR {
+				if isFixed {
 					checkDuration(t)
 				} else {
 					knownbug.ExpectFailure(t, "R692", checkDuration)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	networklink "mirova.example/viewsync/internal/network/link"
@@ -10,6 +11,8 @@ import (
 
 const (
 	packetSize = 1500
+	// stripeDelay covers the backlog that makes the transport dial its stripes, and their handshakes.
+	stripeDelay = time.Second
 	// minRetransmissionTimeout is that of Linux.
 	minRetransmissionTimeout = 200 * time.Millisecond
 )
@@ -24,6 +27,9 @@ type Route struct {
 	// UsesBBR lets a connection keep sending while it retransmits, so a lost packet delays those behind it and does not lower
 	// the rate. Otherwise the stalls add up, which limits the rate as a loss-based congestion control does.
 	UsesBBR bool
+	// UsesStripes divides bulk messages among several connections from stripeDelay after the first, as the transport does
+	// without BBR for a peer that is newer than v0.5.0.
+	UsesStripes bool
 }
 
 // SetRoute changes the routes of machines.
@@ -37,6 +43,7 @@ func joinRoutes(first, second Route) Route {
 		ExtraDelay:     first.ExtraDelay + second.ExtraDelay,
 		PacketLossRate: 1 - (1-first.PacketLossRate)*(1-second.PacketLossRate),
 		UsesBBR:        first.UsesBBR || second.UsesBBR,
+		UsesStripes:    first.UsesStripes || second.UsesStripes,
 	}
 }
 
@@ -87,6 +94,9 @@ type lossMeasurement struct {
 	counts   networklink.TCPState
 	metered  transport.SegmentCounts
 	tickedAt time.Duration
+	// stripes carry the bulk messages from stripedAt, unless that is 0.
+	stripes   [networklink.StripeCount]lossRecovery
+	stripedAt time.Duration
 }
 
 func (m *lossMeasurement) runTicks(now time.Duration) {
@@ -117,13 +127,24 @@ func (n *network) drawRouteDelay(sender *process, target *instance, encoded *pac
 		state.loss = &lossMeasurement{tickedAt: n.simulation.Now()}
 	}
 	state.loss.runTicks(n.simulation.Now())
-	recovery := &state.recoveries[encoded.message.Kind().Class()]
-	return route.ExtraDelay + recovery.drawStall(n.simulation, encoded.size, route, &state.loss.counts, func(wait time.Duration) {
+	class := encoded.message.Kind().Class()
+	recoveries := state.recoveries[class : class+1]
+	if route.UsesStripes && class == protocol.ClassBulk && encoded.size > len(state.loss.stripes)*networklink.PieceSize {
+		if state.loss.stripedAt = cmp.Or(state.loss.stripedAt, n.simulation.Now()+stripeDelay); n.simulation.Now() >= state.loss.stripedAt {
+			recoveries = state.loss.stripes[:]
+		}
+	}
+	countPart := func(wait time.Duration) {
 		if encoded.size-encoded.countedSize > packetSize {
 			encoded.countedSize += packetSize
 			target.expectPart(sender, *encoded, packetSize, n.conditions.Delay.Min+route.ExtraDelay+wait)
 		}
-	})
+	}
+	var stall time.Duration
+	for index := range recoveries {
+		stall = max(stall, recoveries[index].drawStall(n.simulation, encoded.size/len(recoveries), route, &state.loss.counts, countPart))
+	}
+	return route.ExtraDelay + stall
 }
 
 // GetDeliveredBytes returns the size of the messages from one machine that have reached another.
