@@ -10,6 +10,9 @@ import (
 	"mirova.example/viewsync/internal/protocol"
 )
 
+// slowStartRoundTrips is for how long a connection that is new, or resumes after a pause, may deliver late on an idle link.
+const slowStartRoundTrips = 6
+
 // transit decides whether a missing batch is still on its way from its origin. A request for it would
 // then send it over the link twice.
 type transit struct {
@@ -91,14 +94,15 @@ func (t *transit) isBehindOnFullLink() bool {
 	return lag > fetchTime && (t.isPaused || lag > timeout && t.Chain.IsBehind() && timing.GetQueueAllowance(timeout) > timeout/2)
 }
 
-// tick pauses the pushes once delivery has been late for a timeout. Pushes and fetches then compete for the link,
+// tick pauses the pushes once delivery has been late for a timeout and a slow start. Pushes and fetches then compete for the link,
 // and would deliver each batch twice. A transfer keeps them unless its link is full, or it would end as far behind as it took.
 func (t *transit) tick() {
 	t.recordDeliveries()
 	if t.isLate = t.isDeliveryLate(); !t.isLate || t.isTransferring() {
 		t.timelyAt = t.Runtime.Now()
 	}
-	isPaused := t.Runtime.Now()-t.timelyAt > t.Peers.Committee().BaseTimeout || t.isBehindOnFullLink()
+	maxLateTime := t.Peers.Committee().BaseTimeout + slowStartRoundTrips*t.Peers.Timing().Distance()
+	isPaused := t.Runtime.Now()-t.timelyAt > maxLateTime || t.isBehindOnFullLink()
 	if isPaused && !t.isPaused {
 		t.Runtime.Mark("pushes_paused")
 	}
