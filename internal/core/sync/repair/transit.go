@@ -88,8 +88,12 @@ func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip()
 // isBehindOnFullLink holds from a lag of one timeout, and then until the lag is that of a single fetch. A queued push is not
 // late, but the replay reaches its batch first. The copies would then take the spare capacity of the link for ever.
 // It never begins while this replica can vote, or all voters of a cluster with full links would pause together.
+// It leaves out distant links, on which slow start and loss look like a full link, and fetches never get within that lag.
 func (t *transit) isBehindOnFullLink() bool {
 	timing, timeout, lag := t.Peers.Timing(), t.Peers.Committee().BaseTimeout, t.Chain.GetDeliveryLag()
+	if timing.Distance() >= timing.StatusInterval()*3/4 {
+		return false
+	}
 	fetchTime := max(timing.StatusInterval(), timing.Distance()+timing.StatusInterval()/2)
 	return lag > fetchTime && (t.isPaused || lag > timeout && t.Chain.IsBehind() && timing.GetQueueAllowance(timeout) > timeout/2)
 }
