@@ -18,8 +18,8 @@ func newPaymentOfFile(id, amount string) api.Payment {
 func TestMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
 	t.Parallel()
 	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
-		// The first has had Windows-1252 and then macintosh. In the second, Ö was a character reference. The third is correct.
-		for _, savedID := range []string{"M√É‚ÄûRZ-5", "MÃ„RZ-Ö", "工资十一月"} {
+		// The first has had Windows-1252 and then macintosh. In the second, Ö was a character reference. The others are correct.
+		for _, savedID := range []string{"M√É‚ÄûRZ-5", "MÃ„RZ-Ö", "工资十一月", "Μισθοδοσία-Σεπτεμβρίου-2026"} {
 			transfer := newTransfer(savedID)
 			transfer.Amount = 100
 			c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), transfer)
@@ -38,6 +38,7 @@ func TestMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
 	}
 	withoutLookups.requireOutcomes("settled settled", newPaymentOfFile("MÖRZ-1", "1"), newPaymentOfFile("MÄRZ-1", "2"))
 	withoutLookups.requireOutcomes("settled settled settled", newPaymentOfFile("MÖRZ-5", "1"), newPaymentOfFile("MÄRZ-5", "2"), newPaymentOfFile("工资二月", "1"))
+	withoutLookups.requireOutcomes("settled", newPaymentOfFile("Μισθοδοσία-Οκτωβρίου-2026", "1")) // H3821
 }
 
 // submit of v0.3.0 can also send a garbled ID to a later gateway. This one has had Windows-1252 and then macintosh.

@@ -42,7 +42,7 @@ That left a split file whose declarations named two or more encodings other than
 
 The spellings are too many, but the saved IDs are few. Once in each term, the first payment or return with a non-ASCII ID starts a scan of the outbox's records from before protocol version 5, and waits for it.
 The gateway keeps their non-ASCII IDs by amount. Only for one with the same amount and with the same accounts and date, or the same original, does it search for a chain of conversions, under any choice of character references.
-The saved ID's length bounds that search. After 50,000 spellings it refuses.
+The saved ID must be garbled (H3821), and its length bounds that search. After 50,000 spellings it refuses.
 
 **Cost.** Only in a cluster that began before version 4: that scan, and memory for those IDs.
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/korean"
 	"golang.org/x/text/encoding/simplifiedchinese"
 	"golang.org/x/text/encoding/traditionalchinese"
+	"golang.org/x/text/transform"
 
 	"mirova.example/viewsync/payment"
 )
@@ -72,10 +73,46 @@ func GetUnconvertedPrefix(paymentID string) string {
 	return paymentID
 }
 
+// hasConvertedCharacter reports whether savedID equals paymentID up to a character of which it has a conversion.
+func hasConvertedCharacter(paymentID, savedID string) bool {
+	for offset, character := range paymentID {
+		if !strings.HasPrefix(savedID, paymentID[:offset]) {
+			break
+		}
+		if isNotASCII(character) && startsWithConversion(savedID[offset:], character) {
+			return true
+		}
+	}
+	return false
+}
+
+// startsWithConversion reports whether text may start with the result of one or more conversions of character. It reverts them,
+// which has few branches, because each must give UTF-8.
+func startsWithConversion(text string, character rune) bool {
+	for texts, index := []string{text}, 0; index < len(texts); index++ {
+		// No encoder reverts the result of invalid input, or that of 0x80 in Shift JIS.
+		if strings.ContainsAny(texts[index], "\uFFFD\u0080") {
+			return true
+		}
+		for _, declared := range listDeclarableEncodings() {
+			encoded, _, _ := transform.String(declared.NewEncoder(), texts[index]) // An error ends the result early.
+			// The rest of text may be from character references.
+			reverted, _, _ := transform.String(encoding.UTF8Validator, encoded)
+			if strings.HasPrefix(reverted, string(character)) {
+				return true
+			}
+			if GetUnconvertedPrefix(reverted) == "" && !slices.Contains(texts, reverted) {
+				texts = append(texts, reverted)
+			}
+		}
+	}
+	return false
+}
+
 // MayBeMisreadAs reports whether a program before protocol version 4 may have read paymentID as savedID, whichever encodings its
-// file declared and whichever of its characters were references. It is also true if the search is too long.
+// file declared and whichever of its characters were references. It is also true if savedID is garbled and the search is too long.
 func MayBeMisreadAs(paymentID, savedID string) bool {
-	if len(savedID) <= len(paymentID) || !strings.HasPrefix(savedID, GetUnconvertedPrefix(paymentID)) {
+	if len(savedID) <= len(paymentID) || !hasConvertedCharacter(paymentID, savedID) {
 		return false
 	}
 	texts := []misreadText{{}}
