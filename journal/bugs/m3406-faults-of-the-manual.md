@@ -34,4 +34,7 @@ The move of a participant, the recovery from more than f lost disks and the advi
 - what a return's `instruction_id` is, how much earlier a payment's `time` can be, and that turnover includes a member's payments to itself;
 - that `bank-code CODE none` leaves a mapping in use.
 
+A model that wrote none of these changes ran three of the statements and read the rest. It found that two sentences presented bugs as design. The one on thin links (R8) was removed.
+The exception to `duplicate_id` stays in the manual, because an integrator needs it, and stays a known issue (W3005).
+
 The example that closes an account uses another name than `examples/curl/payment.sh`. The page on privacy still described W1790 as current, and now limits it to protocol version 5.
