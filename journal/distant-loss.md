@@ -38,10 +38,13 @@ These are the seconds until one distant voter of seven has rejoined under the st
 | 250 ms, no loss, 60 Mbit/s | 4.2–4.6 | 3.9–5.7 |
 | 100 ms, 1%, three peers of v0.5.0 | Not run | 1.8–3.1 |
 
-**The cut at 250 ms and 3% is not reliable yet.** In that step the link becomes distant only a second before the cut. Of eleven further runs of it alone, nine took 4.3 to 7.1 s and two missed the 10 s.
-One of those shared its cores with a compiler. In the other, the replica voted after 6 s but stayed about 0.6 s behind, as it does when one peer sends no copies; the cause was not found.
+The matrix ran before the pause on a full link (R8) was merged. That rule took a slow start for a full link, and three of three cuts at 250 ms and 3% then missed, so it now applies only below 75 ms.
+After the merge, these cells ran with jitter: 1.0–2.1 s at 20 ms and 3%, 2.0–2.2 at 100 ms and 3%, 4.2–5.3 at 250 ms without loss, and 5.9–7.6 at 250 ms and 3%.
+At 250 ms and 1%, **the first run's cut took 26 s,** while compilers ran and the cluster's own p99 was 2.1 s. A second run took 3.7–4.8 s.
 
-The matrix ran before the pause on a full link (R8) was merged. That rule took a slow start for a full link, and three of three cuts at 250 ms and 3% then missed, so it now applies only below 75 ms. Three of the eleven runs are from after that.
+**The cut at 250 ms and 3% is not reliable yet.** In that step the link becomes distant only a second before the cut. Of 17 further runs of it alone, nine of them after the merge, 14 took 4.1 to 7.1 s and three missed the 10 s.
+One of those shared its cores with a compiler. In the other two the replica voted in time, but was about 0.6 s behind. The one that was traced had copies from every peer, and paused its pushes 6 s after the heal.
+Which connection was late, and why, was not found.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # R601: a distant voter with packet loss stays `syncing` beside a near quorum
 
-Fixed for links that pass UDP and have room for the copies; see [the last section](#the-matrix-of-distance-and-loss). **Found by** an independent test of the core, on real processes. 7ebecb2 behaves alike.
+Mostly fixed for links that pass UDP and have room for the copies; see [the last section](#the-matrix-of-distance-and-loss). **Found by** an independent test of the core, on real processes. 7ebecb2 behaves alike.
 
 **How it showed.** Three of four replicas share a site. The fourth has round trips of 200 ms and 2% loss, and returns from a cut. At 500 single payments a second it votes in
 2 to 5% of the samples, lags by up to 7.6 s and repeats state transfers. When a near follower then stops, nothing commits for 3.3 to 7.8 s. Without loss it votes in 92%.
@@ -36,7 +36,7 @@ Traces of the sockets and the scheduler on real processes showed five causes. [L
 | The kernel and the replica remembered the round trip from before a short outage, so the path looked congested and the fetch window fell to 64 KiB | Both measure it again after an outage | `TestBothEndsLearnThatAnOutageHasLengthenedTheRoute`, `TestDistanceFollowsALongerRouteAfterAnOutage` |
 | Pushes that were late during a slow start were paused, which cost about 2 s and another slow start | The pause waits six round trips longer | Only the scenario |
 
-**Still open** where the copies cannot run: without UDP, from peers of v0.5.0, and on a link with less than about 2.5 times the live traffic. The simulator has no model of the copies, so its case at 10% loss stays an expected failure and stands for those.
+**Still open** for about one cut in six at 250 ms and 3%, and where the copies cannot run: without UDP, from peers of v0.5.0, and on a link with less than about 2.5 times the live traffic. The simulator has no model of the copies, so its case at 10% loss stays an expected failure and stands for those.
 
 **R2055.** `TestDistantVoterFollowsANearQuorum` now also runs with precise block time. At 2% loss the voter votes in 64 to 85 of 100 samples with it, and in 64 to 93 without (eight seeds each).
 The other four tests that had failed with it were not identified or run that way.
