@@ -27,7 +27,7 @@ The first design forgot them with the window, and the README's first example is 
 | **Follow the links between the blocks with undated records, as an outbox does** | It reads only those blocks. A new query names the last one, and needs no protocol version |
 
 The objection to a second outbox was that one offline block stops the successor for good. It still stops payments and fenced lookups of unknown IDs, until f+1 replicas have the file back,
-and the error names the block. Going ahead without it was rejected, because that is the double payment. A dated payment first waited for at most 10 s, so a resend that had gained a date paid twice. That exemption is deleted.
+and the error names the block. Going ahead without it was rejected, because that is the double payment. A dated payment first waited for at most 10 s, so a resend that had gained a date paid twice. That exemption remains only for a removal from before both version 6 and the window ([H3822](bugs/h3822-upgrade-stops-an-earlier-successor.md)).
 
 No link leads to a payment of protocol version 1, so the query also names the member's last block of that version, and the index reads every block up to it ([W3744](bugs/w3744-successor-and-version-1.md)).
 The range doubles up to 128 blocks while each link points just below it, and is one block otherwise. The outcome of a reservation comes from the predecessor's own outcome record, which is in the same chain.
@@ -76,6 +76,7 @@ to each fenced 404 of a member with a replica.
 ## What remains
 
 - Under protocol version 5, a resend in the second between the motion and the gateway's poll. Only an ordered read before each payment could close that, and version 6 does.
+- An undated payment of a member that left before both version 6 and the window, if it is resent with a date while the index of undated payments is incomplete (H3822).
 - A resend that reaches the new gateway before the removal, and a cursor before the motion. No fix exists: the gateway's inputs equal those of a run in which the member never leaves, and there the account is another member's and the cursor its own. The resend is rejected and pays nothing.
 - A payment that was still reserved in the last block of a removed member gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks ([M3765](bugs/m3765-reserved-when-the-payer-left.md)).
 - A cursor that is unread across two reassignments gets the payments of its own member and of the last owner, and not those of the owner in between. The ledger stores only the last owner.

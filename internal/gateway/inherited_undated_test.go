@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -80,6 +81,39 @@ func TestResendThatGainsADateWaitsForAnOfflineUndatedPaymentOfAPredecessor(t *te
 	cluster.missingSequence.Store(0)
 	require.Equal(t, successor.startPayment(api.NewPaymentRequest, old)().Repeated, true)
 	successor.requireOutcomes("duplicate_id settled", dated, cluster.newDatedPayment("new", 0))
+}
+
+// H3822
+func TestDatedPaymentBypassesTheOfflineBlockOfAPredecessorFromBeforeVersion6(t *testing.T) {
+	t.Parallel()
+	for _, version := range []protocol.Version{protocol.Version5, protocol.Version6} {
+		t.Run(fmt.Sprint("removal in version ", version), func(t *testing.T) {
+			cluster := newScriptedClusterOfVersion(t, version)
+			old := newPayment("old", "1")
+			sequence := cluster.startPayer().requireSettled(old).Sequence
+			cluster.missingSequence.Store(uint64(sequence))
+			cluster.advanceDays(windowDays + 1)
+			successor, dated := cluster.startGateway(2), newSuccessorPayment("dated")
+			successor.addPredecessor(sequence)
+			successor.waitUntilReady()
+			dated.Date = cluster.chain.GetTime().Format(time.DateOnly)
+			requireTimeout := func(submitted api.Payment, timeout string) {
+				successor.requireError(http.MethodPost, "/v1/payments?timeout_ms="+timeout, submitted, http.StatusGatewayTimeout, api.CodeOutcomeUnknown, "undated payments of former member 0")
+			}
+			requireTimeout(old, "10500")
+			requireTimeout(old, "1000")
+			if version == protocol.Version6 {
+				requireTimeout(dated, "1000")
+			} else {
+				successor.requireSettled(dated)
+				knownbug.ExpectFailure(t, "W3003", func(t testing.TB) {
+					var outcome api.Outcome
+					_ = successor.client.Call(t.Context(), http.MethodPost, "/v1/payments?timeout_ms=1000", cluster.newDatedPayment("old", 0), &outcome)
+					require.Equal(t, outcome.Sequence, 0)
+				})
+			}
+		})
+	}
 }
 
 // W3741

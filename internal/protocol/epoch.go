@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"mirova.example/viewsync/internal/protocol/signing"
@@ -128,6 +129,16 @@ func (e *Epochs) GetCommittee(epoch Epoch) *Committee {
 		return nil
 	}
 	return e.committees[epoch]
+}
+
+// FindLastSequenceBefore returns the last block of a protocol version below version, or the highest possible one until that is active.
+func (e *Epochs) FindLastSequenceBefore(version Version) Sequence {
+	for _, committee := range e.committees {
+		if committee.Version >= version {
+			return committee.Base.Sequence
+		}
+	}
+	return math.MaxInt64
 }
 
 // ListProofs returns the proofs that lead from epoch to the latest. The caller must not modify the list.

@@ -27,7 +27,7 @@
 - **A resend with a later date** settled again while the index of the window was incomplete. It now [waits like any other payment](../successor-ids.md#while-the-index-is-built), which costs a successor its dated payments
   for the whole build, also on the days after the removal. `TestResendWithALaterDateWaitsForTheIndexOfAPredecessor` was expected to fail. Another test required the exemption, and now requires the wait.
 - **An undated payment that gained a date** settled again while the index of undated payments was incomplete, because dated payments waited for that only 10 s. They now wait like any other,
-  so an offline block with an undated record of the predecessor stops all of a new successor's payments, with an error that names it. An exemption for the successor's own accounts was rejected: a bank code can be
+  so an offline block with an undated record of the predecessor stops all of a new successor's payments, with an error that names it, except after an [earlier takeover](h3822-upgrade-stops-an-earlier-successor.md). An exemption for the successor's own accounts was rejected: a bank code can be
   mapped to such an account, and the same firm has none. Test: `TestResendThatGainsADateWaitsForAnOfflineUndatedPaymentOfAPredecessor`, which replaces one that required the exemption.
 - **A resend between the removal and the motion** was finally rejected as `not_authorized`, and a cancellation succeeded, although the payment had settled. The successor's own record then hid the predecessor's for good.
   In protocol version 6, the ledger gives `duplicate_id` to both if the debtor belongs to a former member. That reason uses up no ID, has the status `unknown`, and is known to gateways of v0.5.0.

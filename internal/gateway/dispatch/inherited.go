@@ -32,22 +32,25 @@ func (t *Term) findInheritedHolders(ctx context.Context, rows []Row) error {
 
 // tryFindInheritedHolders is findInheritedHolders that waits for no index, and reports whether it has succeeded.
 func (t *Term) tryFindInheritedHolders(ctx context.Context, rows []Row) bool {
-	for _, index := range t.config.Predecessors.ListUnexpired(t.GetCutoff()) {
-		if !index.IsComplete() && slices.ContainsFunc(rows, func(row Row) bool { return row.mayBeInherited() }) {
+	cutoff := t.GetCutoff()
+	for _, index := range t.config.Predecessors.ListUnexpired(cutoff) {
+		if !index.IsComplete() && slices.ContainsFunc(rows, func(row Row) bool { return row.needsIndex(index, cutoff) }) {
 			return false
 		}
 	}
 	return t.findInheritedHolders(ctx, rows) == nil
 }
 
-func (r *Row) mayBeInherited() bool { return r.kind == payment.KindTransfer && !r.isLiquidity }
+func (r *Row) needsIndex(index *incomingindex.Index, cutoff payment.Date) bool {
+	return r.kind == payment.KindTransfer && !r.isLiquidity && (r.date == 0 || !index.AllowsDatedBypass(cutoff))
+}
 
 func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index, rows []Row, cutoff payment.Date) error {
 	var subjects []payment.Subject
 	var subjectRows []*Row
 	for offset := range rows {
 		row := &rows[offset]
-		if !row.mayBeInherited() {
+		if !row.needsIndex(index, cutoff) {
 			continue
 		}
 		for _, subject := range row.subjects {

@@ -6,14 +6,12 @@ package dispatch
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/payments/iso20022"
-	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -24,16 +22,6 @@ type earlyIDIndex struct {
 	// loaded is closed once byAmount is complete. It is set by start.
 	loaded   chan struct{}
 	byAmount map[int64][]string
-}
-
-// FindLastEarlySequence returns the last block before protocol version 5, or the highest possible one until that is active.
-func FindLastEarlySequence(epochs *protocol.Epochs) protocol.Sequence {
-	for epoch := range epochs.Latest().Epoch + 1 {
-		if committee := epochs.GetCommittee(epoch); committee.Version >= protocol.Version5 {
-			return committee.Base.Sequence
-		}
-	}
-	return math.MaxInt64
 }
 
 // loadEarlyIDs starts the scan for t.earlyIDs unless that has begun, and returns its signal. A failed scan ends the term.

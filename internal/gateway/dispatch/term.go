@@ -42,7 +42,7 @@ type Config struct {
 	EarlyLiquidity *EarlyLiquidityIndex
 	// MayHaveMisreadIDs is the result of iso20022.MayHaveMisreadIDs for the cluster.
 	MayHaveMisreadIDs bool
-	// LastEarlySequence is the result of FindLastEarlySequence.
+	// LastEarlySequence is protocol.Epochs.FindLastSequenceBefore of protocol version 5.
 	LastEarlySequence protocol.Sequence
 	// DayLength is the usual length of a business day.
 	DayLength time.Duration

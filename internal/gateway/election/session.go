@@ -15,6 +15,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/payments/iso20022"
+	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -299,7 +300,7 @@ func (c *candidate) runTerm(ctx context.Context, session *client.Session, previo
 		Term: dispatch.NewTerm(ctx, dispatch.Config{
 			Outbox: c.outbox, Reads: c.reads, Sealer: c.config.Sealer, Audit: c.config.Audit, DayLength: c.config.DayLength, GetVersion: c.getVersion,
 			Predecessors: c.config.Predecessors, EarlyLiquidity: c.config.EarlyLiquidity,
-			LastEarlySequence: dispatch.FindLastEarlySequence(c.config.Client.GetEpochs()),
+			LastEarlySequence: c.config.Client.GetEpochs().FindLastSequenceBefore(protocol.Version5),
 			MayHaveMisreadIDs: iso20022.MayHaveMisreadIDs(c.config.Client.GetEpochs().GetCommittee(0).Version),
 		}),
 		credential: c.secrets.authenticate(sealed),

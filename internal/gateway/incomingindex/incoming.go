@@ -72,8 +72,9 @@ type Index struct {
 	lookupSlots *semaphore.Weighted
 	// retirementDay is the business day of block retirement, or nil until Run has read that.
 	retirementDay atomic.Pointer[payment.Date]
-	// undated is the former member's other index, unless this is that one.
-	undated *Index
+	// undated is the former member's other index, unless this is that one, which has window instead.
+	undated, window *Index
+	creationTime    time.Time
 	// publisher, unless it is nil, publishes this index and undated.
 	publisher Publisher
 	// isEmpty means that an index of undated payments has nothing to read.
@@ -100,6 +101,7 @@ func New(config Config) *Index {
 	return &Index{
 		Config: config, demands: make(chan struct{}, 1), advanced: make(chan struct{}), lookupSlots: semaphore.NewWeighted(maxDetachedLookups),
 		readErrorTimeout: recordstore.DefaultReadErrorTimeout,
+		creationTime:     time.Now(),
 		encoder:          recordEncoder{member: config.Identity.Member, includesSent: config.retirement != 0},
 	}
 }

@@ -115,6 +115,7 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	index := New(config)
 	config.Directory, config.isUndated = config.Directory+"-undated", true
 	index.undated = New(config)
+	index.undated.window = index
 	if p.config.ConnectCheckpoints != nil {
 		index.publisher = p.config.ConnectCheckpoints(index, index.undated)
 	}

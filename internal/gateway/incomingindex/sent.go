@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
@@ -26,6 +27,9 @@ const (
 
 // maxTransactionMatches suffices to show that a transaction ID is ambiguous.
 const maxTransactionMatches = 2
+
+// datedBypassDelay is the time that an index of undated payments gets before AllowsDatedBypass can hold.
+const datedBypassDelay = 10 * time.Second
 
 // decodeSentInstruction decodes entry into instruction, and reports whether it is a payment or return that has used up its ID.
 // The ledger itself holds the IDs of fundings and defundings.
@@ -68,7 +72,7 @@ func decodeSentEntry(value []byte, cutoff payment.Date) *query.Entry {
 // ListUnexpired returns the indexes that may hold a payment which is undated, or from cutoff on. It is free without predecessors.
 func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
 	for _, index := range p.ListIndexes() {
-		if day := index.retirementDay.Load(); day == nil || *day >= cutoff {
+		if !index.hasExpired(cutoff) {
 			unexpired = append(unexpired, index)
 		}
 		if !index.undated.isEmpty.Load() && !index.undated.isWaived() {
@@ -76,6 +80,21 @@ func (p *Predecessors) ListUnexpired(cutoff payment.Date) (unexpired []*Index) {
 		}
 	}
 	return unexpired
+}
+
+// hasExpired reports whether the former member is known to have left before cutoff.
+func (x *Index) hasExpired(cutoff payment.Date) bool {
+	day := x.retirementDay.Load()
+	return day != nil && *day < cutoff
+}
+
+// AllowsDatedBypass reports whether dated payments go ahead without this incomplete index of undated payments. That holds only for a member
+// that left before both cutoff and protocol version 6: an upgrade starts its index, when its blocks may have been offline for years.
+func (x *Index) AllowsDatedBypass(cutoff payment.Date) bool {
+	if !x.isUndated || x.IsComplete() || !x.window.hasExpired(cutoff) || time.Since(x.creationTime) < datedBypassDelay {
+		return false
+	}
+	return x.retirement <= x.Reader.GetEpochs().FindLastSequenceBefore(protocol.Version6)
 }
 
 // FindSent returns, for each subject, the latest outcome of a payment with that identifier which the former member sent from
