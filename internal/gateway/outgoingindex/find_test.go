@@ -119,7 +119,7 @@ func TestPollingDoesNotLengthenALookup(t *testing.T) {
 	readCount.Store(0)
 	matches, err := o.Find([]payment.Subject{polledSubject, {Text: "absent"}, polledSubject}, 1)
 	require.NoError(t, err)
-	require.Equal(t, readCount.Load(), refusalCount)
+	require.Equal(t, readCount.Load(), 2)
 	for index, expected := range []protocol.Sequence{refusalCount, 0, refusalCount} {
 		require.Equal(t, matches[index].LatestRefusal, expected)
 	}

@@ -110,6 +110,16 @@ func listSubjectKeys(encoded []byte) ([]string, error) {
 	return keys.appendSubjectKeys(nil), err
 }
 
+// getReplacementID implements recordstore.Options.GetReplacementID. Of a subject's refusals without a reason, of which each
+// 404 stores one, Find uses only the latest. Records of version 1 are not stored in order.
+func getReplacementID(encoded []byte) string {
+	record, keys, err := decodeWithIdentifiers(encoded)
+	if err != nil || record.Time == 0 || keys.refusal == nil || keys.refusal.Reason != payment.ReasonNone {
+		return ""
+	}
+	return string(rune(keys.refusal.Subject.Kind)) + getSubjectKey(keys.refusal.Subject)
+}
+
 // getLiteralID returns the ID under which release v0.4.0 indexes a refusal that is a transfer of zero. The store
 // treats an index entry as damage unless listKeys has its key.
 func getLiteralID(refusal []byte) string {

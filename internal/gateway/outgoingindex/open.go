@@ -51,6 +51,7 @@ func Open(ctx context.Context, directory string, identity Identity, maxOpenFiles
 	}
 	o.options.Purpose = "outbox"
 	o.options.ListAddedKeys = listSubjectKeys
+	o.options.GetReplacementID = getReplacementID
 	for _, applyOption := range options {
 		applyOption(o)
 	}

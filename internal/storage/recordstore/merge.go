@@ -243,6 +243,7 @@ func (m *merger) mergeBucket(bucket uint64, header *bucketHeader) (_ []byte, err
 		}
 		m.merged, m.spare = mergeEntries(m.spare, m.merged, m.taken), m.merged
 	}
+	m.merged = m.removeSuperseded(m.merged)
 	kept := m.merged[:0]
 	for rest := m.merged; len(rest) >= entrySize; rest = rest[entrySize:] {
 		if next := decodeEntry(rest); !next.location.getPartition().isDropped(m.cutoff) {

@@ -52,6 +52,9 @@ type Options struct {
 	ListKeys func(value []byte) ([]string, error)
 	// ListAddedKeys, unless it is nil, returns those keys of ListKeys that releases up to v0.4.0 do not index. See AddKeys.
 	ListAddedKeys func(value []byte) ([]string, error)
+	// GetReplacementID, unless it is nil, returns a non-empty ID for a value that lookups no longer need once its partition has
+	// a later value with the same ID and key. Merges may then remove it from the index of that key. It stays in the log.
+	GetReplacementID func(value []byte) string
 	// SyncInterval is the time between two automatic calls of Sync.
 	SyncInterval time.Duration
 	// ReadErrorTimeout is how long an I/O error must last to count as damage, which loses the index or the whole store.
