@@ -12,7 +12,7 @@ import (
 )
 
 func newKeysCommand() *cobra.Command {
-	var onlyPrepares, allowsMissingHandover bool
+	var onlyPrepares, allowsMissingHandover, ignoresGateway bool
 	rotate := newMemberCommand(&cobra.Command{
 		Use:   "rotate",
 		Short: "Replace the member's keys on a running cluster",
@@ -27,6 +27,7 @@ A gateway with another directory stops paying until it has the new gateway.key; 
 		Args:        cobra.NoArgs,
 	}, func(run *memberRun, _ []string) error {
 		run.AllowsMissingHandover = allowsMissingHandover
+		run.IgnoresGateway = ignoresGateway
 		if onlyPrepares {
 			if err := run.callCluster(run.PrepareKeys); err != nil {
 				return err
@@ -47,6 +48,7 @@ A gateway with another directory stops paying until it has the new gateway.key; 
 	rotate.Flags().BoolVar(&onlyPrepares, "prepare", false, "only write the next keys, so that gateways and programs on other hosts can get them first")
 	rotate.Flags().BoolVar(&allowsMissingHandover, "without-handover", false,
 		"rotate although gateway.key is lost, so that the private details of earlier payments stay unreadable")
+	rotate.Flags().BoolVar(&ignoresGateway, "ignore-gateway", false, "rotate although the paying gateway cannot load the next key, as after a leak of gateway.key")
 	return newCommandGroup("keys", "Manage the member's own keys", rotate, newHandOverCommand(), newProtectCommand(), newUnprotectCommand(), newGovernanceKeyCommand())
 }
 

@@ -81,11 +81,11 @@ func checkProtectedKeys(t *testing.T, storeScript, loadScript string) {
 	incoming := strings.NewReplacer(ownAccount, otherAccount, otherAccount, ownAccount).Replace(formatPrivateMessage("private"))
 	requireContains(t, c.runCommand(1, "submit "+writeTemporaryFile(t, incoming)), "private,settled,")
 
-	// The running replica started with plain keys and without commands. Each rotation orders one handover.
+	// The running replica started with plain keys and without commands. Each rotation orders one handover, and one read of the paying gateway's claim.
 	appendKeyCommands(t, c.getPath(0), storeScript, loadScript)
 	c.runCommand(0, "keys protect")
 	search.requireNoPlainKey(c.getPath(0))
-	runWithLoadAndInstructions(ctx, t, c.Cluster, 2, func(context.Context) error {
+	runWithLoadAndInstructions(ctx, t, c.Cluster, 4, func(context.Context) error {
 		c.runCommand(0, "keys rotate")
 		c.runCommand(0, "keys rotate --prepare")
 		c.runCommand(0, "keys rotate")
@@ -162,7 +162,7 @@ func TestFailingKeyCommandStopsNothingThatRunsAndLosesNoKey(t *testing.T) {
 	settings = fmt.Appendf(settings, "[listen]\nadmin = '127.0.0.1:%d'\n", reserveBasePort(t, 1))
 	require.NoError(t, os.WriteFile(c.getPath(0, config.SettingsFileName), settings, 0o600))
 	setLoadPrelude("while " + isReplicaScript + " && test -s prelude; do sleep 0.05; done")
-	c.runCommand(0, "keys rotate")
+	c.runCommand(0, "keys rotate --ignore-gateway")
 	_, err = c.WaitUntil(ctx, []int{0}, func(samples []localcluster.Sample) error {
 		if sample := &samples[0]; sample.Err != nil || sample.Epoch != 1 || !strings.Contains(sample.Reason, "key has been replaced") {
 			return fmt.Errorf("%s; expected a replica that waits for its key in epoch 1", sample)

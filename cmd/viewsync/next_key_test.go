@@ -1,11 +1,14 @@
 package main
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
@@ -31,9 +34,40 @@ func TestGatewayReportsANextKeyThatItCannotLoad(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the gateway has loaded the key", func() bool { return !hasProblem() })
 }
 
-func TestRotationIsRefusedWhileASeparateGatewayCannotLoadTheNextKey(t *testing.T) {
+// requireRotationRefused makes gateway the paying one, and expects the refusal of a rotation of member 0.
+func requireRotationRefused(c governedCluster, gateway *gatewayProcess) {
+	const message = "cannot load the next gateway key"
+	require.WaitUntil(c.t, testTimeout, "the gateway has settled a payment", func() bool {
+		token, err := os.ReadFile(filepath.Join(gateway.path, config.GatewayTokenFileName))
+		require.NoError(c.t, err)
+		response, err := http.DefaultClient.Do(newPaymentRequest(c.t.Context(), gateway.url+"/v1/payments", strings.TrimSpace(string(token)), 0, 0))
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	result := runViewsync(c.t, c.getArguments(0, "keys rotate")...)
+	if result.exitCode == 0 || !strings.Contains(result.stderr, message) {
+		c.t.Fatalf("the result of the rotation is %+v, expected a failure with %q", result, message)
+	}
+}
+
+func TestRotationIsRefusedWhileAGatewayThatHasNotPaidCannotLoadTheNextKey(t *testing.T) {
 	t.Parallel()
 	c, _, _ := startGatewayWithUnloadableNextKey(t)
 	result := runViewsync(t, c.getArguments(0, "keys rotate")...)
 	knownbug.ExpectFailure(t, "H2038", func(t testing.TB) { require.Equal(t, result.exitCode != 0, true) })
+}
+
+func TestRotationIsRefusedWhileASeparateGatewayCannotLoadTheNextKey(t *testing.T) {
+	t.Parallel()
+	c, gateway, hasProblem := startGatewayWithUnloadableNextKey(t)
+	requireRotationRefused(c, gateway)
+	appendKeyCommands(t, gateway.path, rot13Script, rot13Script)
+	require.WaitUntil(t, testTimeout, "the gateway has loaded the key", func() bool { return !hasProblem() })
+	c.runCommand(0, "keys rotate")
+}
+
+func TestPayingGatewayThatRefusesARotationCanBeLockedOut(t *testing.T) {
+	t.Parallel()
+	c, gateway, _ := startGatewayWithUnloadableNextKey(t)
+	requireRotationRefused(c, gateway)
+	c.runCommand(0, "keys rotate --ignore-gateway")
 }

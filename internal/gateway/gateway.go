@@ -166,7 +166,7 @@ func (g *Gateway) createParts(options *Options) (err error) {
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
 		},
 		FindSnapshot: newSnapshotFinder(g.checkpoints.Service, checkpoint.PartOutbox), Revocations: &authenticator.Revocations, ListValidHashes: authenticator.ListValidHashes, CheckTokenFiles: authenticator.CheckLoadAge,
-		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors,
+		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors, LoadNextKey: g.loadNextKey,
 		EarlyLiquidity: dispatch.NewEarlyLiquidityIndex(dispatch.EarlyLiquidityConfig{
 			Client: g.client, Identity: identity, Directory: directory.GetGatewayPath(), DeclaredIDs: directory.Settings.Gateway.EarlyLiquidityIDs, Logger: g.logger,
 		}),

@@ -14,6 +14,8 @@ const nextKeyCheckInterval = time.Second
 // before the rotation, and one that fails later stops nothing.
 func (g *Gateway) keepNextKeyLoaded(ctx context.Context, report func(error)) {
 	for wait.Sleep(ctx, nextKeyCheckInterval) == nil {
-		report(g.directory.LoadNextKeys(config.GatewayKeyFileName))
+		report(g.loadNextKey())
 	}
 }
+
+func (g *Gateway) loadNextKey() error { return g.directory.LoadNextKeys(config.GatewayKeyFileName) }

@@ -1,15 +1,23 @@
 # H2038: a separate gateway stops paying after a rotation if its `load_command` fails
 
-Known from the review of key commands. It is only partly fixed.
+Known from the review of key commands. It is fixed for the paying gateway.
 
-**Cause.** The gateway first loaded its next key when the old one was retired, and `keys rotate` cannot ask a process on another host.
+**Cause.** The gateway first loaded its next key when the old one was retired, and `keys rotate` did not ask a process on another host.
 
-**Change.** The gateway loads `gateway.key.next` as soon as it arrives, and otherwise reports `gateway_next_key_unloadable`. After `--prepare`, a failure therefore shows before the rotation, and a later one stops nothing.
+**First change.** The gateway loads `gateway.key.next` as soon as it arrives, and otherwise reports `gateway_next_key_unloadable`. An operator who ignored that problem still got the pause.
 
-**Test.** `TestGatewayReportsANextKeyThatItCannotLoad`.
+**Fix.** If the next keys are protected, `keys rotate` finds the paying gateway as a standby does, through the claim in the ledger, and has it load the key. The request and the response carry
+the codes of that term, so no token is needed. The command replaces nothing if the gateway cannot load the file. The holder of a leaked `gateway.key` can run the paying gateway and
+give that answer, so `--ignore-gateway` skips the question.
 
-**Open.** The command still does not ask the gateway, so an operator who ignores the problem, or rotates without `--prepare`, gets the pause.
-`TestRotationIsRefusedWhileASeparateGatewayCannotLoadTheNextKey` is expected to fail.
+**Tests.** `TestGatewayReportsANextKeyThatItCannotLoad`, `TestRotationIsRefusedWhileASeparateGatewayCannotLoadTheNextKey` and `TestPayingGatewayThatRefusesARotationCanBeLockedOut`.
+The second now sends a payment first, since the ledger has no address before that. Its former steps are `TestRotationIsRefusedWhileAGatewayThatHasNotPaidCannotLoadTheNextKey`, which is still expected to fail.
 
-A second review, on paper, found no way to ask every gateway. The directory has only its own gateway's address, the ledger only the paying one's, and nothing lists the standbys.
-A new endpoint would therefore cover some of them, and a success would look like a check of all.
+`TestFailingKeyCommandStopsNothingThatRunsAndLosesNoKey` needs a rotation that cannot ask the replica, and now passes `--ignore-gateway` there. `TestProtectedKeysAreNeverOnDiskInPlainForm` counts the new reads.
+
+**Dropped.** Also refusing if the paying gateway lacks a prepared key failed `TestIdleGatewayWithARetiredKeyStopsPayingAndSaysWhy`: a standby that has the key may take over, and the payer cannot tell.
+
+**Cost.** Such a rotation orders one more read, and waits up to 5 s for a gateway that does not answer.
+
+**What remains.** Nothing lists the standbys and the gateways that have not paid yet, so they are not asked. Neither is a gateway of v0.5.0 or one that the command cannot reach, nor any gateway if the directory lacks `gateway.key`.
+The rotation then proceeds, because a dead gateway must not prevent it.

@@ -10,6 +10,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/network/listener"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
 )
@@ -44,7 +45,7 @@ func (c *candidate) findPeer(ctx context.Context, state *reconcile.State) {
 	if isKnown && previous.url != "" {
 		found.announcement = previous.announcement
 	} else {
-		found.announcement, err = c.readAnnouncement(ctx, state)
+		found.announcement, err = c.secrets.readAnnouncement(ctx, c.config.Reader, &state.Payer, state.Sequence)
 	}
 	if err == nil {
 		err = found.sendProbe()
@@ -64,11 +65,12 @@ func (c *candidate) findPeer(ctx context.Context, state *reconcile.State) {
 	c.goroutines.Go(func() { c.watchProgress(found) })
 }
 
-func (e *Elector) readAnnouncement(ctx context.Context, state *reconcile.State) (announcement, error) {
+// readAnnouncement takes the result of payment.AppendReadPayer, which executed in block readSequence.
+func (p *peerSecrets) readAnnouncement(ctx context.Context, reader *query.Reader, state *payment.Result, readSequence protocol.Sequence) (announcement, error) {
 	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 	defer cancel()
-	sequence := protocol.Sequence(state.Payer.ClaimSequence)
-	page, err := e.config.Reader.NewKeyReader(protocol.KeyID(state.Payer.PayingKey), state.Sequence).ReadPage(ctx, sequence, sequence)
+	sequence := protocol.Sequence(state.ClaimSequence)
+	page, err := reader.NewKeyReader(protocol.KeyID(state.PayingKey), readSequence).ReadPage(ctx, sequence, sequence)
 	if err != nil {
 		return announcement{}, fmt.Errorf("read the claim in block %d: %w", sequence, err)
 	}
@@ -76,11 +78,11 @@ func (e *Elector) readAnnouncement(ctx context.Context, state *reconcile.State) 
 	for _, entry := range page.Entries {
 		result, err := payment.DecodeResult(entry.Result)
 		if errors.Join(err, claim.Decode(entry.Instruction)) == nil &&
-			claim.Kind == payment.KindClaim && result.Reason == payment.ReasonNone && claim.Generation+1 == state.Payer.Generation {
-			return e.secrets.openAnnouncement(claim.Announcement)
+			claim.Kind == payment.KindClaim && result.Reason == payment.ReasonNone && claim.Generation+1 == state.Generation {
+			return p.openAnnouncement(claim.Announcement)
 		}
 	}
-	return announcement{}, fmt.Errorf("block %d holds no claim of generation %d", sequence, state.Payer.Generation)
+	return announcement{}, fmt.Errorf("block %d holds no claim of generation %d", sequence, state.Generation)
 }
 
 // watchPeer returns once watched has been abandoned.

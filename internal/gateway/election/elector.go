@@ -59,6 +59,8 @@ type Config struct {
 	ListValidHashes func() []byte
 	// CheckTokenFiles, unless it is nil, returns an error while requests wait for the check of their tokens.
 	CheckTokenFiles func() error
+	// LoadNextKey loads the successor of the gateway key, if its file exists.
+	LoadNextKey func() error
 	// Predecessors finds the payments of the former members whose accounts the member owns.
 	Predecessors *incomingindex.Predecessors
 	// EarlyLiquidity checks every funding and defunding.

@@ -25,7 +25,7 @@ func (e *Elector) getClaimCheckDelay() time.Duration {
 // only there. The term and its requests continue. It returns when own ends.
 func (e *Elector) keepClaimReadable(own *ownTerm, state reconcile.State, sealed []byte) {
 	for wait.Sleep(own.GetLifetime(), e.getClaimCheckDelay()) == nil {
-		if _, err := e.readAnnouncement(own.GetLifetime(), &state); err == nil || e.checkPayer() != nil {
+		if _, err := e.secrets.readAnnouncement(own.GetLifetime(), e.config.Reader, &state.Payer, state.Sequence); err == nil || e.checkPayer() != nil {
 			continue
 		}
 		sequence, err := own.RenewClaim(sealed)

@@ -121,6 +121,9 @@ func (s *Server) newStandbyHandler() http.Handler {
 		case standby == nil:
 		case request.URL.Path == election.ProbePath:
 			standby.ServeProbe(admitConnection(writer, request) == nil)
+		case request.URL.Path == election.NextKeyPath:
+			_ = admitConnection(writer, request) // A refusal would let the rotation proceed unchecked.
+			standby.ServeNextKeyCheck()
 		case request.URL.Path == election.DeferredPath:
 			_ = admitConnection(writer, request) // A poll ends requests, so the connection limit refuses none.
 			standby.ServeDeferredPoll()

@@ -30,6 +30,8 @@ type Member struct {
 	// AllowsMissingHandover lets a rotation retire a gateway key that the directory lacks, without waiting for its handover.
 	// The private details of earlier payments are then unreadable until HandOverKey gets that key.
 	AllowsMissingHandover bool
+	// IgnoresGateway lets a rotation proceed without asking the paying gateway, which a holder of a leaked key may run.
+	IgnoresGateway bool
 
 	directory *config.Directory
 	client    *client.Client

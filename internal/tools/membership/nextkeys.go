@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/server/admin"
 )
 
@@ -18,7 +19,10 @@ const (
 	maxAdminBodySize = 1024
 )
 
-var errNextKeysUnloadable = errors.New("no key was replaced, because the running replica cannot load the next keys; repair keys.load_command for it, or stop it")
+var (
+	errNextKeysUnloadable = errors.New("no key was replaced")
+	errReplicaCannotLoad  = fmt.Errorf("%w, because the running replica cannot load the next keys; repair keys.load_command for it, or stop it", errNextKeysUnloadable)
+)
 
 // preloadNextKeys has the member's running replica load the next keys if they are protected, since keys.load_command may fail
 // for that process alone. It succeeds if no replica runs at the admin address.
@@ -36,7 +40,7 @@ func (m *Member) preloadNextKeys(ctx context.Context) error {
 		return nil
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNextKeysUnloadable, err)
+		return fmt.Errorf("%w: %w", errReplicaCannotLoad, err)
 	}
 	defer response.Body.Close()
 	// A process that waits for its admission answers with 503.
@@ -44,5 +48,20 @@ func (m *Member) preloadNextKeys(ctx context.Context) error {
 		return nil
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxAdminBodySize)) // The status is the result.
-	return fmt.Errorf("%w: %s answered %d %q", errNextKeysUnloadable, request.URL, response.StatusCode, bytes.TrimSpace(body))
+	return fmt.Errorf("%w: %s answered %d %q", errReplicaCannotLoad, request.URL, response.StatusCode, bytes.TrimSpace(body))
+}
+
+// preloadGatewayKey is preloadNextKeys for the paying gateway. It succeeds unless that answers that it cannot load its next key.
+func (m *Member) preloadGatewayKey(ctx context.Context) error {
+	if m.IgnoresGateway || !m.HasEnvelopes() || !m.directory.HasProtectedNextKey() {
+		return nil
+	}
+	current, err := m.readInstalledGatewayKey()
+	if current == nil {
+		return err
+	}
+	if err := election.CheckPayerNextKey(ctx, m.client, current); errors.Is(err, election.ErrNextKeyUnloadable) {
+		return fmt.Errorf("%w, because %w; repair keys.load_command for it. To lock it out, as after a leak, add --ignore-gateway", errNextKeysUnloadable, err)
+	}
+	return nil
 }

@@ -180,6 +180,9 @@ func (m *Member) enactNextKeys(ctx context.Context) error {
 	if err := m.preloadNextKeys(ctx); err != nil {
 		return err
 	}
+	if err := m.preloadGatewayKey(ctx); err != nil {
+		return err
+	}
 	getPublicKey := func(index int) signing.PublicKey { return signing.PublicKey(config.GetPublicKey(keys[index])) }
 	change := &governance.Change{
 		Kind: governance.KindRotate, Member: m.GetID(),
