@@ -83,3 +83,22 @@ Builds with and without both limits then alternated on the 31 machines:
 With pools for 0.4 s of load, the same build rejoined in 0.66 / 0.95 / 0.97 s. The callers share the replica's machine in this test, and their own dials and backlog remain.
 The other firms' p99 while the ten were down was 519 and 664 ms with the limits, and 182 and 194 without. The delay was the busiest firm's, whose process had not restarted and should have left its limit by then, as one does in a local test.
 In the first of those runs its replica refused 266 requests and accepted a third fewer, so the session was [elsewhere](client-false-timeouts.md) for some seconds. The second has no such sign, and no trace, so its cause is not established.
+
+## The other members' wait during that start
+
+One run on 31 machines gave the other firms a p99 of 1,178 ms after the restart, against 311 ms with v0.5.0. Its last rejoin was faster, 4.5 s against 6.2 s. Smaller runs on three CPUs of a busy machine, without network delay, looked for a regression.
+The restarted replicas were down for 12 to 14 s, and their callers retried on up to 12,000 connections each. Each figure is another member's highest p99 of one second after the restart, in ms, for one run. The builds alternated.
+
+| Setup | Now | v0.5.0 |
+|---|---|---|
+| Two of seven restart, and share one CPU with their callers | 81, 92, 78 | 104, 79, 83 |
+| The same: until the first of the two has caught up, s | 3.8, 2.3, 2.8 | 7.3, 8.0, 9.6 |
+| They and their callers have two CPUs, and the other five have one | 434, 235 | 219, 248 |
+| One of four restarts, and shares one CPU with its callers. Another is paused 2.5 s later, so each quorum needs the first | 974, 664 | 1,014, 1,307 |
+| The same with the pause after 1.5 s, and the other replicas on one CPU | 152, 958, 260 | |
+| The same with the callers on a CPU of their own | 89, 87, 49 | |
+
+A wait of about a second appeared only while a quorum needed a replica that shared its CPU with its callers, and then with both builds. With the callers on another CPU it was gone, although the gateway took the same backlog, and the
+rejoin took 0.3 to 0.4 s in place of 1.1 to 1.6 s. Other tests shared the CPUs during the run that gave 260. No code was changed.
+
+**Not shown:** that a quorum needed the restarted replicas in the run on 31 machines. It would have if one of the other 21 was stalled, as some were by steal time. That run has no trace, and was not repeated.

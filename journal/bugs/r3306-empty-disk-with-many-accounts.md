@@ -4,4 +4,5 @@
 - **Symptom.** Ten empty disks rejoined in 6.3 / 8.8 / 9.1 s (half / 90% / last), on busy cores and idle links.
 - **Cause.** Building the genesis state: two scans that each validated every IBAN, the generator, and 71 bytes of fresh memory for each account.
 - **State.** Partly fixed: 4.4 / 7.1 / 7.8 s. [The timeline](../rejoin-timeline.md) has the changes, and what is left.
+- **Retrying callers.** [Smaller runs](../gateway-priority.md#the-other-members-wait-during-that-start) found no regression against v0.5.0. The delay came from the CPU that the callers shared with the replica.
 - **Tests.** `TestScansEqualTheirDefinitions`, `TestRealisticIDsEqualTheirDefinition`, `TestRestoreReusesBalancePagesAndKeepsOpenSnapshots`.
