@@ -47,3 +47,14 @@ func TestFeedPageWithAnEndingOfAnUnknownTransferNeedsNoHistory(t *testing.T) {
 	_, isKnown = cache.getReserved(unknown)
 	require.Equal(t, isKnown, false)
 }
+
+func TestEndingFromTheFeedNamesThePayerAndKeepsItsOwnResult(t *testing.T) {
+	const payer, payee = 3, 1
+	service := &Service{config: Config{Member: payee}, feed: newFeedWindow()}
+	reservation := payment.Position{Sequence: 2}
+	result := payment.Result{CreditorMember: payee, Decided: payment.Decided{Reservation: reservation, Payer: payer}}
+	decision := query.Entry{Sequence: 4, Index: 7, Member: payee, Result: payment.AppendResult(nil, result)}
+	service.consumeFeedPage(&query.FeedPage{First: 3, Last: 4, Entries: []query.Entry{decision}})
+	clear(decision.Result)
+	require.DeepEqual(t, service.cache.getFinal(reservation), &query.Entry{Sequence: 4, Index: 7, Member: payer, Result: payment.AppendResult(nil, result)})
+}
