@@ -20,7 +20,7 @@ const (
 	maxGroupSize      = maxDataShardCount * maxShardSize
 )
 
-// The indexes of a header whose groupSize is 0.
+// The indexes of a header whose groupSize is 0. Its offset then holds shardCounts.
 const (
 	probeIndex = iota
 	probeResponseIndex
@@ -89,4 +89,20 @@ func parseDatagram(datagram []byte, mac hash.Hash) (h header, shard []byte, isVa
 	}
 	_, totalCount, shardSize := getLayout(h.groupSize)
 	return h, shard, h.groupSize <= maxGroupSize && h.index < totalCount && len(shard) == shardSize
+}
+
+// shardCounts holds the number of shards that were sent before a probe and, in its response, the number that had arrived. Both wrap around.
+type shardCounts struct {
+	sent, received uint32
+}
+
+func (c shardCounts) encode() uint64 { return uint64(c.sent)<<32 | uint64(c.received) }
+
+func decodeShardCounts(encoded uint64) shardCounts {
+	return shardCounts{sent: uint32(encoded >> 32), received: uint32(encoded)}
+}
+
+func (c shardCounts) countSince(previous shardCounts) (sentCount, lostCount int) {
+	sentCount = int(int32(c.sent - previous.sent))
+	return sentCount, sentCount - int(int32(c.received-previous.received))
 }

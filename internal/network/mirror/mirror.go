@@ -35,6 +35,8 @@ const (
 	receiveBufferSize = 512 << 10
 	// responseTicks is for how long copies are sent after a response to a probe.
 	responseTicks = 10
+	// maxReportGapTicks is the longest time between two responses in which lost shards are not attributed to an outage.
+	maxReportGapTicks = 5
 )
 
 // Mirror implements link.Mirror for one connection.
@@ -49,8 +51,13 @@ type Mirror struct {
 	hasOutput, needsProbe chan struct{}
 	hasResponse, hasShard atomic.Bool
 	isCopying             atomic.Bool
-	// remainingTicks belongs to the caller of Tick.
+	// sentCount counts shards, and report holds the shardCounts of the latest response. receivedCount belongs to receiveDatagrams.
+	sentCount     atomic.Uint32
+	report        atomic.Uint64
+	receivedCount uint32
+	// remainingTicks and reported belong to the caller of Tick.
 	remainingTicks int
+	reported       shardCounts
 
 	outputMutex sync.Mutex
 	// output holds the bytes from outputOffset that have not been copied.
@@ -109,7 +116,7 @@ func (m *Mirror) Run(closed <-chan struct{}) {
 			time.Sleep(groupInterval)
 			m.sendOutput()
 		case <-m.needsProbe:
-			m.sendDatagram(header{index: probeIndex}, nil)
+			m.sendDatagram(header{offset: shardCounts{sent: m.sentCount.Load()}.encode(), index: probeIndex}, nil)
 		case <-closed:
 			return
 		}
@@ -117,13 +124,21 @@ func (m *Mirror) Run(closed <-chan struct{}) {
 }
 
 // Tick must be called periodically. Output is copied while shouldCopy is true and the remote end responds to probes.
-func (m *Mirror) Tick(shouldProbe, shouldCopy bool) {
+// It returns the number of shards on which the remote end has reported since the last call, and how many of them were lost.
+// Reordering moves losses between calls, so either number can be negative.
+func (m *Mirror) Tick(shouldProbe, shouldCopy bool) (sentCount, lostCount int) {
 	if m.remainingTicks = max(m.remainingTicks-1, 0); m.hasResponse.Swap(false) {
-		m.remainingTicks = responseTicks
+		report := decodeShardCounts(m.report.Load())
+		if responseTicks-m.remainingTicks <= maxReportGapTicks {
+			sentCount, lostCount = report.countSince(m.reported)
+		}
+		m.remainingTicks, m.reported = responseTicks, report
 	}
-	if m.isCopying.Store(shouldCopy && m.remainingTicks > 0); shouldProbe {
+	awaitsReport := m.remainingTicks > 0 && m.reported.sent != m.sentCount.Load()
+	if m.isCopying.Store(shouldCopy && m.remainingTicks > 0); shouldProbe || awaitsReport {
 		wait.Notify(m.needsProbe)
 	}
+	return sentCount, lostCount
 }
 
 // HasReceivedShard reports whether the remote end has ever copied its output.
@@ -154,6 +169,7 @@ func (m *Mirror) sendOutput() {
 	for data := range slices.Chunk(output, maxGroupSize) {
 		for index, shard := range encodeGroup(data) {
 			m.sendDatagram(header{offset: offset, groupSize: len(data), index: index}, shard)
+			m.sentCount.Add(1)
 		}
 		offset += uint64(len(data))
 	}
@@ -179,12 +195,15 @@ func (m *Mirror) receiveDatagrams() {
 		case !isValid:
 		case h.groupSize > 0:
 			m.hasShard.Store(true)
+			m.receivedCount++
 			if m.input.addShard(h, shard) {
 				m.connection.NotifyReader()
 			}
 		case h.index == probeIndex:
-			m.sendDatagram(header{index: probeResponseIndex}, nil)
+			counts := shardCounts{sent: decodeShardCounts(h.offset).sent, received: m.receivedCount}
+			m.sendDatagram(header{offset: counts.encode(), index: probeResponseIndex}, nil)
 		default:
+			m.report.Store(h.offset)
 			m.hasResponse.Store(true)
 		}
 		time.Sleep(m.budget.received.charge(m.peer))

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"mirova.example/viewsync/internal/network/link"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -182,4 +183,28 @@ func TestFloodOfOnePeerLeavesTheOthersTheirShare(t *testing.T) {
 	}
 	require.Equal(t, floodWait > 0, true)
 	require.Equal(t, budget.received.charge(2), 0)
+}
+
+func TestTickReportsTheLostShardsExceptThoseOfAnOutage(t *testing.T) {
+	const lossPeriod = 4
+	p := newTestPath(t)
+	m := p.startCopying(t)
+	p.lossPeriod.Store(lossPeriod)
+	// tickWithResponse returns the counts of all shards that the path has seen, after gapTicks without a response.
+	tickWithResponse := func(gapTicks int) (sentCount, lostCount int) {
+		require.WaitUntil(t, testTimeout, "a response reports on all shards", func() bool {
+			wait.Notify(m.needsProbe)
+			sent := decodeShardCounts(m.report.Load()).sent
+			return m.hasResponse.Load() && sent > m.reported.sent && int64(sent) == p.shardCount.Load()
+		})
+		m.remainingTicks = responseTicks - gapTicks
+		return m.Tick(true, true)
+	}
+	p.transferFrame(t, 10_000)
+	sentCount, lostCount := tickWithResponse(0)
+	require.Equal(t, sentCount > 0, true)
+	require.Equal(t, lostCount, sentCount/lossPeriod)
+	p.transferFrame(t, 10_000)
+	sentCount, lostCount = tickWithResponse(maxReportGapTicks)
+	require.Equal(t, sentCount == 0 && lostCount == 0, true)
 }

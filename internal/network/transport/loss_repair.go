@@ -51,7 +51,7 @@ func (c *channel) repairLoss(ctx context.Context, s *session, state link.TCPStat
 	}
 	needsRepair := p.path.hasRandomLoss && p.path.distance >= minRepairedRoundTrip
 	if r.mirror != nil {
-		r.mirror.Tick(isNew || needsRepair, needsRepair)
+		p.path.recordCopies(r.mirror.Tick(isNew || needsRepair, needsRepair))
 	}
 	// A loss in BBR's startup can end it far below the capacity, and BBR then gains only a quarter in eight round trips.
 	if r.backlogTicks++; state.UnsentSize < minBacklogSize {

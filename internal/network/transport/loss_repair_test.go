@@ -156,3 +156,24 @@ func TestRepairThatFillsTheLinkBecomesRare(t *testing.T) {
 		t.Errorf("the repair ran in %d of %d ticks, expected 1 to %d", repairedCount, tickCount, tickCount/25)
 	}
 }
+
+// The queue is too short to show in the round trip, and the LossMeter shows the copies' loss for a while after them.
+func TestCopiesThatOverflowAQueueStaySuspended(t *testing.T) {
+	for lostPercent, isRepaired := range map[int]bool{5: true, 30: false} {
+		var monitor pathMonitor
+		monitor.update(protocol.LossPercent, idlePath)
+		for range 3 {
+			monitor.recordCopies(minShardSampleCount, minShardSampleCount*lostPercent/100)
+		}
+		for tick := range 2 * overflowSuspensionTicks {
+			var loss protocol.LossRate
+			if tick < 3*lossWindowTicks {
+				loss = 5 * protocol.LossPercent
+			}
+			monitor.update(loss, idlePath)
+			require.Equal(t, monitor.hasRandomLoss, isRepaired)
+		}
+		monitor.update(protocol.LossPercent, idlePath)
+		require.Equal(t, monitor.hasRandomLoss, true)
+	}
+}

@@ -22,6 +22,10 @@ const (
 	// Congestion suspends the repair for a time that doubles within these bounds, unless the repair had run for backoffResetTicks.
 	minSuspensionTicks, maxSuspensionTicks = 5, 640
 	backoffResetTicks                      = 100
+	// If more than maxRandomLoss of minShardSampleCount copies are lost, they overflow a queue, which may be too short to show in
+	// the round trip. That suspends the repair for at least overflowSuspensionTicks, in which a rejoin can finish without it.
+	minShardSampleCount     = 100
+	overflowSuspensionTicks = 160
 )
 
 // pathMonitor decides whether the path to a peer loses packets although it has spare capacity.
@@ -38,6 +42,8 @@ type pathMonitor struct {
 	averageLoss                 float64
 	// lossTicks and suspendedTicks count down. repairedTicks counts from the last suspension, which had backoffTicks.
 	lossTicks, suspendedTicks, repairedTicks, backoffTicks int
+	// sentShardCount and lostShardCount are the incomplete sample of recordCopies.
+	sentShardCount, lostShardCount int
 }
 
 // update runs once per tick with the state of the control connection, which shares the queues of the others.
@@ -52,11 +58,11 @@ func (m *pathMonitor) update(loss protocol.LossRate, control link.TCPState) {
 	switch {
 	case m.isCongested && m.hasRandomLoss:
 		// The repair may be the cause.
-		m.backoffTicks = min(max(2*m.backoffTicks, minSuspensionTicks), maxSuspensionTicks)
-		m.lossTicks, m.suspendedTicks, m.repairedTicks = 0, m.backoffTicks, 0
+		m.suspendRepair(minSuspensionTicks)
 	case m.isCongested:
 		m.lossTicks = 0
-	case loss > 0 && m.queueTicks == 0:
+	case loss > 0 && m.queueTicks == 0 && m.suspendedTicks < lossWindowTicks:
+		// Earlier loss of a suspension may be that which the repair has caused.
 		m.lossTicks = lossMemoryTicks
 	}
 	m.hasRandomLoss = m.lossTicks > 0 && m.suspendedTicks == 0
@@ -65,6 +71,25 @@ func (m *pathMonitor) update(loss protocol.LossRate, control link.TCPState) {
 	}
 	if m.repairedTicks >= backoffResetTicks {
 		m.backoffTicks = 0
+	}
+}
+
+func (m *pathMonitor) suspendRepair(minTicks int) {
+	m.backoffTicks = min(max(2*m.backoffTicks, minTicks), maxSuspensionTicks)
+	m.hasRandomLoss, m.lossTicks, m.suspendedTicks, m.repairedTicks = false, 0, m.backoffTicks, 0
+}
+
+// recordCopies takes the results of Mirror.Tick. Unlike retransmissions, they are known after one round trip, and exclude outages.
+func (m *pathMonitor) recordCopies(sentCount, lostCount int) {
+	m.sentShardCount, m.lostShardCount = m.sentShardCount+sentCount, m.lostShardCount+lostCount
+	if m.sentShardCount < minShardSampleCount {
+		return
+	}
+	loss := float64(m.lostShardCount) / float64(m.sentShardCount) * 100 * float64(protocol.LossPercent)
+	m.sentShardCount, m.lostShardCount = 0, 0
+	// The remaining reports of one overflow lengthen its suspension no further.
+	if loss > float64(maxRandomLoss) && m.suspendedTicks < overflowSuspensionTicks/2 {
+		m.suspendRepair(overflowSuspensionTicks)
 	}
 }
 
