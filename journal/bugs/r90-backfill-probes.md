@@ -26,6 +26,8 @@ the distance of a new process is still unknown at its first response, so the cur
 | 8 MiB at 40 ms | 5 or 6 responses | 3 responses under each of 120 seeds |
 | The same behind 2 Mbit/s, three seeds, from the start of the test | 54 to 58 s | 50 to 51 s |
 
+Only a link above the backfill rate has these larger responses since [R3802](r3802-backfill-fills-a-capped-link.md), so the second row no longer applies.
+
 **Cost.** The objection above stands: behind a shaper whose burst passes the first 128 KiB at once, one response has up to 32 times that size, and the next is small again. It was not measured.
 
 **Tests.** `TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips` is an ordinary test, and `TestBackfillOnAThinLinkKeepsItsResponsesSmall` is new. `TestBackfillNeedsFewRoundTripsOnAWideAreaNetwork` waited for seven responses, which no longer occur.

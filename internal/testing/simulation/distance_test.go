@@ -104,6 +104,21 @@ func TestBackfillOnAnUnmeasuredLinkNeedsThreeRoundTrips(t *testing.T) {
 	})
 }
 
+// Live batches share the link with each response, so a long one makes the replica lag again.
+func TestBackfillOnACappedDistantLinkLeavesRoomForLiveBatches(t *testing.T) {
+	const requestCount, minResponseCount = 256, 20
+	runSchedule(t, Config{Size: 4, CheckpointBlocks: 8, Network: fixedDelayNetwork}, func(s *Simulation) {
+		s.SetResources(Resources{DownlinkRate: 10 * Megabit}, 3)
+		s.SetRoute(Route{ExtraDelay: 80 * time.Millisecond}, 3)
+		missLargeRequests(s, requestCount)
+		s.WaitForConvergence(ConvergenceTimeout)
+		s.WaitForHistory(time.Minute)
+		if count := countMarks(s, "history_backfilled"); count < minResponseCount {
+			s.Failf("backfill took %d responses, expected at least %d", count, minResponseCount)
+		}
+	})
+}
+
 // The 8 MiB alone take 34 s.
 func TestBackfillOnAThinLinkKeepsItsResponsesSmall(t *testing.T) {
 	const requestCount, minResponseCount = 256, 32

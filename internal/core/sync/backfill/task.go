@@ -121,14 +121,15 @@ func (b *Backfill) getRoundTrip(peer protocol.MemberID) time.Duration {
 	return min(cmp.Or(b.config.Peers.GetDistance(peer), limit), limit)
 }
 
-// getLinkLimit returns the bytes that the link delivers in responseTime. The scheduler's window follows whole latencies,
-// of which the round trip is most while responses are small, so it would take several responses to grow.
-func (b *Backfill) getLinkLimit(responseTime time.Duration) int {
+// getLinkLimit returns the size of a response that leaves room on the link for live batches. The scheduler's window follows
+// whole latencies, of which the round trip is most while responses are small, so it would take several responses to grow.
+// A link that has delivered more than the backfill rate needs no such limit.
+func (b *Backfill) getLinkLimit() int {
 	c, last := &b.config, b.lastDelivery
 	limit := c.Scheduler.GetSerialRequestSize()
-	if last.size > 0 && c.Runtime.Now()-last.receivedAt < c.Peers.Timing().NetworkTimeout() {
-		growth := float64(responseTime) / float64(max(last.transferTime, responseTime/maxResponseGrowth))
-		limit = max(limit, min(int(growth*float64(last.size)), fetch.MaxSerialRequestSize))
+	isFast := float64(last.size) > float64(c.Tuning.BackfillBytesPerSecond)*last.transferTime.Seconds()
+	if isFast && c.Runtime.Now()-last.receivedAt < c.Peers.Timing().NetworkTimeout() {
+		limit = max(limit, min(maxResponseGrowth*last.size, fetch.MaxSerialRequestSize))
 	}
 	return limit
 }
@@ -138,7 +139,7 @@ func (b *Backfill) fetchHistory(t *task, anchor Anchor) {
 	c := &b.config
 	// One request is outstanding, so a response must last for longer than a round trip.
 	responseTime := minResponseTime + responseRoundTrips*c.Peers.Timing().RoundTrip()
-	sizeLimit := min(b.getLinkLimit(responseTime), max(int(b.getRate(t)*responseTime.Seconds()), minResponseSize))
+	sizeLimit := min(b.getLinkLimit(), max(int(b.getRate(t)*responseTime.Seconds()), minResponseSize))
 	request := protocol.HistoryRequest{First: t.first, Last: anchor.Sequence, Content: t.content, SizeLimit: uint32(sizeLimit)}
 	if anchor.Sequence > t.target {
 		request.First, request.Content = t.target+1, protocol.HistoryLinks
