@@ -10,6 +10,7 @@ after about 2 s, the suspension began at 0.5 s, and the loss that the copies had
 
 **Fix.** A response to a probe states how many shards have arrived. If over 15% of 100 are lost, the repair is suspended for at least 16 s. Loss counts only in the last second of a suspension.
 Together with the fix of [R3802](r3802-backfill-fills-a-capped-link.md), six runs with queues of 30 and 70 ms, two of them with 0.3% loss, lagged by at most 0.6 s from 4 s on.
+In six more runs, one with a queue of 30 ms was `syncing` again after 14 s. At that queue, one of four runs from before the repair was too.
 `scenarios/link-distant-loss.toml` passed twice with the fix and twice without, with rejoins of 5.1 to 7.2 s. It failed twice with the fix while compilers shared its three cores; that had no control.
 
 **Cost.** The copies still overflow such a link once, for about a second. On a path with random loss, a burst of loss or an overflow of the receiver's socket buffer leaves TCP alone for 16 s.
