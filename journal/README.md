@@ -146,6 +146,8 @@ Each page records one design decision: the problem, the options with their numbe
 - [The cost of the load generator](load-generator-cost.md)
 - [Where the time goes](time-table.md)
 - [Single payments and the peak on separate machines](separate-machines.md)
+- [Loss on distant links](distant-loss.md)
+- [The fixes of rejoin and flow control at full size](fixes-at-full-size.md)
 - [Figures of v0.5.0](figures-of-v050.md)
 - [Figures of earlier releases and builds](earlier-figures.md)
 - [Hot paths after protocol version 2](hot-paths.md)
