@@ -38,7 +38,7 @@ These are the seconds until one distant voter of seven has rejoined under the st
 | 250 ms, no loss, 60 Mbit/s | 4.2–4.6 | 3.9–5.7 |
 | 100 ms, 1%, three peers of v0.5.0 | Not run | 1.8–3.1 |
 
-The matrix ran before the pause on a full link (R8) was merged. That rule took a slow start for a full link, and three of three cuts at 250 ms and 3% then missed, so it now applies only below 75 ms.
+The matrix ran before the pause on a full link (R8) was merged. That rule took a slow start for a full link, and three of three cuts at 250 ms and 3% then missed, so it now applies only below 100 ms. A limit of 75 ms brought R8 back at 90 ms, under 5 of 12 seeds.
 After the merge, these cells ran with jitter: 1.0–2.1 s at 20 ms and 3%, 2.0–2.2 at 100 ms and 3%, 4.2–5.3 at 250 ms without loss, and 5.9–7.6 at 250 ms and 3%.
 At 250 ms and 1%, **the first run's cut took 26 s,** while compilers ran and the cluster's own p99 was 2.1 s. A second run took 3.7–4.8 s.
 

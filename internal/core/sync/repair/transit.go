@@ -91,7 +91,7 @@ func (t *transit) isTransferring() bool { return t.Chain.Floor() > t.Chain.Tip()
 // It leaves out distant links, on which slow start and loss look like a full link, and fetches never get within that lag.
 func (t *transit) isBehindOnFullLink() bool {
 	timing, timeout, lag := t.Peers.Timing(), t.Peers.Committee().BaseTimeout, t.Chain.GetDeliveryLag()
-	if timing.Distance() >= timing.StatusInterval()*3/4 {
+	if timing.Distance() >= timing.StatusInterval() {
 		return false
 	}
 	fetchTime := max(timing.StatusInterval(), timing.Distance()+timing.StatusInterval()/2)
