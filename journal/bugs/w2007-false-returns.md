@@ -28,7 +28,7 @@ Those reviews required an exact verdict at every gateway. A third value, `unchec
 `statement.ReturnChecker` reads the original by position, takes a successor of the payee from the ledger's list of former members, and adds up the earlier returns.
 It finds those by one scan of the member's incoming payments since the original, whose result all streams and statements of the process share in memory. No format or checkpoint changes.
 
-**Cost.** One read of the statement index or of history for each received return, and that scan. A check takes at most a second. Checks may use 3 s at once, and then a fifth of a stream's time and 2 ms for each return.
+**Cost.** At most one read of the statement index or of history for each received return ([H3823](h3823-scattered-returns-slow-a-stream.md)), and that scan. A check takes at most a second. Checks may use 3 s at once, and then a fifth of a stream's time and 2 ms for each return.
 A busy member's returns are therefore `unchecked` for a while after a restart. The log holds a million returns, and 4,096 for one original. A CSV statement has one more column.
 
 **What remains.** A return of a former member's payment is always `unchecked`. Exports, offline statements and gateways of v0.5.0 give no warning. The accounts of a return are not compared with its original's, because a bank code may

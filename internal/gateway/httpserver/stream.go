@@ -200,6 +200,7 @@ func (s *selection) readPayments(ctx context.Context, limit int) (payments []*ap
 		if err != nil {
 			return payments, next, err
 		}
+		s.returnChecker.SetPage(entries)
 		for index := range entries {
 			ordered, err := s.selectPayment(ctx, &entries[index])
 			if ordered != nil {
@@ -326,6 +327,7 @@ func (s *stream) writeEvents(ctx context.Context, entries []query.Entry, last ap
 		return err
 	}
 	flushTime := time.Now()
+	s.returnChecker.SetPage(entries)
 	for index := range entries {
 		ordered, err := s.selectPayment(ctx, &entries[index])
 		// The check or the document of a return may have waited for history.

@@ -147,13 +147,8 @@ func (r *PaymentReader) selectEntries(extracts []extract) (selected page, err er
 // readIndex returns a page that begins at block first and ends at or before last. If the index lacks block first,
 // the page has no entries and ends with the gap.
 func (r *PaymentReader) readIndex(ctx context.Context, first, last protocol.Sequence) (selected page, isIndexed bool, err error) {
-	for index := range r.partitions {
-		current := &r.partitions[index]
-		if current.blocks.first > first || current.blocks.last < first {
-			if gapLast, err := r.loadFrame(ctx, current, first); err != nil || gapLast != 0 {
-				return page{next: min(gapLast, last) + 1}, false, err
-			}
-		}
+	if gapLast, err := r.loadFrames(ctx, first); err != nil || gapLast != 0 {
+		return page{next: min(gapLast, last) + 1}, false, err
 	}
 	for _, current := range r.partitions {
 		last = min(last, current.blocks.last)
@@ -163,6 +158,18 @@ func (r *PaymentReader) readIndex(ctx context.Context, first, last protocol.Sequ
 	}
 	selected.next = last + 1
 	return selected, true, nil
+}
+
+// loadFrames is loadFrame for each partition that lacks block sequence.
+func (r *PaymentReader) loadFrames(ctx context.Context, sequence protocol.Sequence) (gapLast protocol.Sequence, err error) {
+	for index := range r.partitions {
+		if current := &r.partitions[index]; !current.blocks.contains(sequence) {
+			if gapLast, err := r.loadFrame(ctx, current, sequence); err != nil || gapLast != 0 {
+				return gapLast, err
+			}
+		}
+	}
+	return 0, nil
 }
 
 // loadFrame makes current hold the entries of block sequence. If it cannot, it returns the last block of the gap.
@@ -201,7 +208,7 @@ func (r *PaymentReader) loadFrame(ctx context.Context, current *partitionReader,
 		return found.limit, nil //nolint:nilerr // What a read error hides is read from history.
 	}
 	current.segment = found
-	current.blocks = blockRange{sequence, min(found.frames[frameIndex].last, found.limit)}
+	current.blocks = blockRange{found.getFrameBefore(frameIndex).last + 1, min(found.frames[frameIndex].last, found.limit)}
 	current.entries = entries
 	return 0, nil
 }

@@ -146,6 +146,10 @@ func (p partition) locateSegment(sequence protocol.Sequence) (*segment, error) {
 // blockRange is the blocks first through last.
 type blockRange struct{ first, last protocol.Sequence }
 
+func (b blockRange) contains(sequence protocol.Sequence) bool {
+	return b.first <= sequence && sequence <= b.last
+}
+
 // findGap returns the first run of blocks within blocks that some partition lacks.
 func (x Index) findGap(blocks blockRange) (gap blockRange, found bool, err error) {
 	for next := blocks.first; next <= blocks.last; {

@@ -34,10 +34,7 @@ type ReturnChecker struct {
 	budget     time.Duration
 	budgetTime time.Time
 
-	originals *PaymentReader
-	// entries are those of block sequence.
-	sequence protocol.Sequence
-	entries  []query.Entry
+	originals originalReader
 	// formerMembers reflects at least the blocks up to formerMembersSequence.
 	formerMembers         []payment.FormerMember
 	formerMembersSequence protocol.Sequence
@@ -45,7 +42,15 @@ type ReturnChecker struct {
 
 // NewReturnChecker returns a checker for the member of the index.
 func (s *Source) NewReturnChecker() *ReturnChecker {
-	return &ReturnChecker{source: s, decoder: entryDecoder{member: s.Index.member}, originals: s.NewUnstoredPaymentReader(), budget: maxCheckBudget, budgetTime: time.Now()}
+	return &ReturnChecker{source: s, decoder: entryDecoder{member: s.Index.member}, originals: s.newOriginalReader(), budget: maxCheckBudget, budgetTime: time.Now()}
+}
+
+// SetPage announces the entries that CheckEntry receives next, so that their returns share reads. It changes no verdict.
+// It does nothing if c is nil, as in an offline statement.
+func (c *ReturnChecker) SetPage(entries []query.Entry) {
+	if c != nil {
+		c.originals.setPage(entries)
+	}
 }
 
 func getPosition(entry *query.Entry) payment.Position {
@@ -96,10 +101,11 @@ func (c *ReturnChecker) checkReturn(ctx context.Context, returned *query.Entry, 
 		}
 		return api.ReturnUnknownOriginal, nil
 	}
-	if isSent, err := c.decodeSentPayment(ctx, position); !isSent || string(c.decoder.instruction.ID) != link.ID {
+	original, err := c.originals.readOriginal(ctx, position)
+	if original == nil || original.id != link.ID {
 		return api.ReturnUnknownOriginal, err
 	}
-	payee, remaining := c.decoder.creditorMember, c.decoder.instruction.Amount
+	payee, remaining := original.payee, original.amount
 	if isPayee, err := c.haveSameOwner(ctx, int(returned.Member), payee, returned.Sequence); !isPayee {
 		return api.ReturnUnknownOriginal, err
 	}
@@ -116,20 +122,6 @@ func (c *ReturnChecker) checkReturn(ctx context.Context, returned *query.Entry, 
 		}
 	}
 	return "", err
-}
-
-// decodeSentPayment leaves the entry at position in decoder, and reports whether that is a settled payment of the member.
-func (c *ReturnChecker) decodeSentPayment(ctx context.Context, position payment.Position) (bool, error) {
-	if sequence := protocol.Sequence(position.Sequence); sequence != c.sequence {
-		entries, _, err := c.originals.ReadEntries(ctx, sequence, sequence)
-		if err != nil {
-			return false, err
-		}
-		c.sequence, c.entries = sequence, entries
-	}
-	found := query.FindEntry(c.entries, position.Index)
-	isSettled := found != nil && c.decoder.decodeEntry(new(*found))
-	return isSettled && c.decoder.instruction.Purpose == payment.PurposePayment && c.decoder.debtorMember == int(c.decoder.member), nil
 }
 
 // haveSameOwner reports whether one member owns the accounts of both, in block sequence or a later one.

@@ -165,6 +165,7 @@ func (s *summary) listChunks(ctx context.Context, listEntries entryLister, emit 
 		return emit(full)
 	}
 	if err := listEntries(ctx, func(entries []query.Entry, next protocol.Sequence) error {
+		s.returnChecker.SetPage(entries)
 		for index := range entries {
 			entry := &entries[index]
 			position := api.Position{Sequence: entry.Sequence, Index: entry.Index}
