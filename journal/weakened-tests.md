@@ -193,3 +193,11 @@ The same review read every removed or changed line in existing tests and scenari
 | The slow voter's cases with deadlines are deleted (6857a9e6, 5fefabac) | They tested a rule that was undone. The case that no longer holds is an expected failure of R2049, with a bound of 1 s |
 | A leaked client key: the owner connects with the gateway key (4f7bb5e0) | As strict: the old case stays an expected failure of X3108 |
 | A successor's dated payment no longer bypasses an offline block (929cd820) | The old test required what could pay twice. The wait is now asserted |
+
+A second review checked the changes of 11acc463 by disabling the rules that these tests cover, and read those of 634300a3.
+
+| Change | Verdict |
+|---|---|
+| `TestLeaderGainsNoLongTimeoutByAStaleProposal` and `TestCorrectLeaderOfAnExtendedViewAbandonsAStaleProposal` have two cases (11acc463) | As strict. The old case is unchanged, but no longer reaches the rule on stale proposals. The new one fails in both tests without that rule. Neither form needs the leader's own handover |
+| `TestLeaderHandsOverOnceARestartedVoterWouldRefuseItsProposal` was left unchanged (11acc463) | **Weaker.** Its proposal is 7.5 s old, which a restarted voter now accepts, so it passed without the handover. Restored by a case at 9.5 s, which fails without it |
+| The client record has four clients for rare cases (634300a3) | As strict for the promises: the other clients and the checks are unchanged, and there are more cases. The check that a promise has a case is weaker for those four, because that case may follow the last fault. It still fails if no such case can occur |

@@ -21,5 +21,7 @@ func (p *Pacemaker) checkOwnHealth() {
 func (p *Pacemaker) mayBeDegradedByLeading() bool {
 	viewAge := p.runtime.Now() - p.engine.GetEnteredAt()
 	hasEvidence := p.getViewDoublings() > 0 || p.hasPredecessorGivenUp && viewAge < successorTimeouts*p.committee.BaseTimeout
-	return hasEvidence && p.peers.GetDegradedDuration() < viewAge && p.peers.Timing().OwnWriteDelay() < peers.StallThreshold
+	// Saturated cores delay log writes too, and a lossy or thin link does not.
+	mayCoresBeSaturated := p.peers.IsDegradedByWrites() && p.peers.Timing().OwnWriteDelay() < peers.StallThreshold
+	return hasEvidence && mayCoresBeSaturated && p.peers.GetDegradedDuration() < viewAge
 }

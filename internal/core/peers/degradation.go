@@ -21,6 +21,9 @@ const queueingTolerance = time.Millisecond
 // than f+1 correct ones.
 func (t *Table) GetDegradedDuration() time.Duration { return max(t.slowAt-t.healthyAt, 0) }
 
+// IsDegradedByWrites reports whether log writes have been too slow at any time in the current degradation.
+func (t *Table) IsDegradedByWrites() bool { return t.slowWriteAt > t.healthyAt }
+
 func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
 	others, found := t.findRankedValue(t.committee.Quorum(), func(peer *Peer) (time.Duration, bool) {
 		if !t.canVote(peer) {
@@ -30,7 +33,11 @@ func (t *Table) updateDegradation(previousWriteDelay time.Duration) {
 		return min(max(peer.Status.WriteDelay, peer.Status.QueueingDelay, 0), maxComparedDelay), true
 	})
 	limit := degradedFactor*others + t.committee.StatusInterval
-	if queueing, writing := t.timing.QueueingDelay(), t.timing.ownWriteDelay; !found || max(queueing, writing) <= limit {
+	queueing, writing := t.timing.QueueingDelay(), t.timing.ownWriteDelay
+	if writing > limit {
+		t.slowWriteAt = t.tickedAt
+	}
+	if !found || max(queueing, writing) <= limit {
 		t.healthyAt = t.tickedAt
 	} else if queueing > limit || writing >= previousWriteDelay {
 		// A falling write delay is only the memory of an earlier write.

@@ -47,6 +47,8 @@ type Table struct {
 	tickedAt      time.Duration
 	// healthyAt and slowAt are the last ticks at which this replica was not degraded, and was measured as slow.
 	healthyAt, slowAt time.Duration
+	// slowWriteAt is the last tick at which its write delay exceeded the limit of a degradation.
+	slowWriteAt time.Duration
 	// certified is the highest block with a commit certificate, first seen at the tick certifiedAt.
 	certified   protocol.Sequence
 	certifiedAt time.Duration

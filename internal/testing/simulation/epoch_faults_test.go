@@ -112,13 +112,17 @@ func requireBlockTimeExpiry(t *testing.T, claimedWriteDelay time.Duration) {
 	}
 }
 
-// A restarted voter can date a proposal only by the wall clocks, which allow half the age that others accept.
+// A restarted voter can date a proposal only by the wall clocks, which allow two timeouts less than others accept.
 func TestLeaderHandsOverOnceARestartedVoterWouldRefuseItsProposal(t *testing.T) {
-	runScript(t, Config{Size: 4, Byzantine: listByzantine([]string{"withhold-votes"}, 3)}, func(s *Simulation) {
-		s.Kill(0)
-		submission := s.Submit(0, 2)
-		s.RunFor(maxLagTimeouts * baseTimeout * 3 / 4)
-		s.Start(0)
-		s.WaitUntil("the request is saved", baseTimeout, submission.IsSaved)
-	})
+	for name, ageTimeouts := range map[string]time.Duration{"accepted": maxLagTimeouts * 3 / 4, "refused": maxLagTimeouts - 1} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, Config{Size: 4, Byzantine: listByzantine([]string{"withhold-votes"}, 3)}, func(s *Simulation) {
+				s.Kill(0)
+				submission := s.Submit(0, 2)
+				s.RunFor(ageTimeouts * baseTimeout)
+				s.Start(0)
+				s.WaitUntil("the request is saved", baseTimeout, submission.IsSaved)
+			})
+		})
+	}
 }

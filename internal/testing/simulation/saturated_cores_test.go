@@ -73,3 +73,32 @@ func TestSuccessorOfADegradedLeaderKeepsItsViewForFiveMinutes(t *testing.T) {
 		s.WaitUntil("its successor hands over", 10*baseTimeout, func() bool { return s.GetStatus(origin).View == 3 })
 	})
 }
+
+// Saturated cores would delay the leader's log writes too.
+func TestLeaderHandsOverForALossyLinkAfterOtherLeadersHaveFailed(t *testing.T) {
+	const origin, leader = 0, 2
+	for name, installView := range map[string]func(s *Simulation){
+		"restarted predecessor": func(s *Simulation) {
+			s.Kill(leader - 1)
+			s.Start(leader - 1)
+		},
+		"extended view": func(s *Simulation) {
+			lostVotes := s.Drop(MatchKinds(protocol.KindVote))
+			waitForExtendedView(s, leader, leader, 8*baseTimeout)
+			lostVotes.Remove()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, Config{Size: 4, RetryTimeout: time.Hour}, func(s *Simulation) {
+				repeatEvery(s, 20*time.Millisecond, func() { s.Submit(0, origin) })
+				s.RunFor(2 * baseTimeout)
+				installView(s)
+				s.RunFor(4 * baseTimeout)
+				requireEqual(s, "the leader", s.GetLeader(), leader)
+				view := s.GetStatus(origin).View
+				s.SetRoute(Route{PacketLossRate: 0.03, UsesBBR: true}, leader)
+				s.WaitUntil("the leader hands over", 10*baseTimeout, func() bool { return s.GetStatus(origin).View > view })
+			})
+		})
+	}
+}
