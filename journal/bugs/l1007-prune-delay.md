@@ -8,7 +8,7 @@
 - **A mistake in the first fix.** It exempted `prune` and a nearly full disk, which are the cases that prune the freshest files. A full disk only stops the replica, whereas a lost file may be the only copy.
 - **Rejected.** Ending the delay at `keep_gib` would end it in every backlog, which is when fresh files are pruned. Making the backfill wait for the delay would limit it to one step a minute.
 - **A wrong guess.** Comparing the archive's ranges between rounds missed a file that was found lost and uploaded again within one round. An upload now always starts a new delay.
-- **Cost.** The log holds up to a minute more of new or backfilled blocks, and may report `log_over_limit` during a long backfill. With S3, a `prune` that deletes anything takes a minute longer, and so does the exit after a full disk.
+- **Cost.** The log holds up to a minute more of new or backfilled blocks, and may report `log_over_limit` during a long backfill. With S3, a `prune` that deletes anything takes a minute longer, and so does the exit after a full disk. A disk without room for that minute now fills and stops its replica.
 - **Tests.** `TestPruningWaitsAMinuteAfterTheUpload`, `TestFileThatIsLostDuringThePruneDelayIsArchivedAgain`, `TestRestartRepeatsThePruneDelay`, `TestLowDiskSpacePausesTheBackfillAndKeepsThePruneDelay` and
   `TestPruneCommandWaitsAMinuteAndKeepsTheBlocksOfALostFile` fail without the fix. They use a store in memory.
 - **No fix exists** for a service that keeps an acknowledged upload only in memory for longer. Up to its power cut, it answers every request of the S3 API exactly as one that has synced.
