@@ -34,15 +34,19 @@ func TestGatewayReportsANextKeyThatItCannotLoad(t *testing.T) {
 	require.WaitUntil(t, testTimeout, "the gateway has loaded the key", func() bool { return !hasProblem() })
 }
 
-// requireRotationRefused makes gateway the paying one, and expects the refusal of a rotation of member 0.
-func requireRotationRefused(c governedCluster, gateway *gatewayProcess) {
-	const message = "cannot load the next gateway key"
+func waitUntilGatewayPays(c governedCluster, gateway *gatewayProcess) {
 	require.WaitUntil(c.t, testTimeout, "the gateway has settled a payment", func() bool {
 		token, err := os.ReadFile(filepath.Join(gateway.path, config.GatewayTokenFileName))
 		require.NoError(c.t, err)
 		response, err := http.DefaultClient.Do(newPaymentRequest(c.t.Context(), gateway.url+"/v1/payments", strings.TrimSpace(string(token)), 0, 0))
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
+}
+
+// requireRotationRefused makes gateway the paying one, and expects the refusal of a rotation of member 0.
+func requireRotationRefused(c governedCluster, gateway *gatewayProcess) {
+	const message = "cannot load the next gateway key"
+	waitUntilGatewayPays(c, gateway)
 	result := runViewsync(c.t, c.getArguments(0, "keys rotate")...)
 	if result.exitCode == 0 || !strings.Contains(result.stderr, message) {
 		c.t.Fatalf("the result of the rotation is %+v, expected a failure with %q", result, message)
@@ -70,4 +74,17 @@ func TestPayingGatewayThatRefusesARotationCanBeLockedOut(t *testing.T) {
 	c, gateway, _ := startGatewayWithUnloadableNextKey(t)
 	requireRotationRefused(c, gateway)
 	c.runCommand(0, "keys rotate --ignore-gateway")
+}
+
+func TestRotationWaitsForASlowLoadCommandOfThePayingGateway(t *testing.T) {
+	t.Parallel()
+	c, gateway, _ := startGatewayWithUnloadableNextKey(t)
+	waitUntilGatewayPays(c, gateway)
+	markerPath := filepath.Join(t.TempDir(), "loading")
+	appendKeyCommands(t, gateway.path, rot13Script, "touch "+markerPath+"; sleep 6; "+rot13Script)
+	require.WaitUntil(t, testTimeout, "the load has begun", func() bool {
+		_, err := os.Stat(markerPath)
+		return err == nil
+	})
+	c.runCommand(0, "keys rotate")
 }
