@@ -76,7 +76,7 @@ to each fenced 404 of a member with a replica.
 ## What remains
 
 - Under protocol version 5, a resend in the second between the motion and the gateway's poll. Only an ordered read before each payment could close that, and version 6 does.
-- An undated payment of a member that left before both version 6 and the window, if it is resent with a date while the index of undated payments is incomplete (H3822).
+- An undated payment of a member that left before both version 6 and the window, if it is resent with a date before the index of undated payments has read its block. [No rule](bugs/h3822-upgrade-stops-an-earlier-successor.md#a-rule-that-neither-pays-twice-nor-blocks) tells it from an ordinary payment.
 - A resend that reaches the new gateway before the removal, and a cursor before the motion. No fix exists: the gateway's inputs equal those of a run in which the member never leaves, and there the account is another member's and the cursor its own. The resend is rejected and pays nothing.
-- A payment that was still reserved in the last block of a removed member gets `duplicate_id`, and its lookup 503, because the decision follows the indexed blocks ([M3765](bugs/m3765-reserved-when-the-payer-left.md)).
+- A payment that was reserved when both its payer and its payee had left gets `duplicate_id`, and its lookup 503, because it has no decision ([M3765](bugs/m3765-reserved-when-the-payer-left.md)).
 - A cursor that is unread across two reassignments gets the payments of its own member and of the last owner, and not those of the owner in between. The ledger stores only the last owner.

@@ -26,12 +26,12 @@ import (
 // reassignAccounts retires member 0 in the ledger, which runs version, and gives its accounts to member 2. No epoch shows
 // the removal, so a gateway learns of it only from startSuccessor or addPredecessor.
 func (c *scriptedCluster) reassignAccounts(version protocol.Version) {
-	c.retirePayer(version)
+	c.retireMembers(version, 0)
 	c.ledger.ApplyMotion(application.Context{Time: c.chain.GetTime()}, application.Motion{"reassign-accounts", "0", "2"})
 }
 
-func (c *scriptedCluster) retirePayer(version protocol.Version) {
-	epoch := application.Epoch{Version: int(version), MemberCount: replicaCount, RetiredMembers: []int{0}}
+func (c *scriptedCluster) retireMembers(version protocol.Version, members ...int) {
+	epoch := application.Epoch{Version: int(version), MemberCount: replicaCount, RetiredMembers: members}
 	for _, key := range c.directories[0].Cluster.ToProtocol().ClientKeys {
 		epoch.Keys = append(epoch.Keys, application.Key{Member: int(key.Member)})
 	}
@@ -85,7 +85,7 @@ func TestResendBetweenTheRemovalAndTheMotionHasAnUnknownOutcome(t *testing.T) {
 	former, undated, dated, unsent := cluster.startPayer(), newPayment("undated", "1"), cluster.newDatedPayment("dated", 0), newPayment("unsent", "1")
 	former.requireOutcomes("settled settled", undated, dated)
 	former.stop()
-	cluster.retirePayer(protocol.MaxVersion)
+	cluster.retireMembers(protocol.MaxVersion, 0)
 	successor, lastSequence := cluster.startGateway(2), cluster.chain.GetLastSequence()
 	for _, resent := range []api.Payment{undated, dated, unsent} {
 		require.Equal(t, successor.submitPayment(resent, http.StatusConflict).Status, api.StatusUnknown)

@@ -116,6 +116,26 @@ func TestDatedPaymentBypassesTheOfflineBlockOfAPredecessorFromBeforeVersion6(t *
 	}
 }
 
+// W3003
+func TestDatedPaymentIsComparedWithTheIncompleteIndexOfUndatedPayments(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version5)
+	former := cluster.startPayer()
+	cluster.missingSequence.Store(uint64(former.requireSettled(newPayment("offline", "1")).Sequence))
+	sequence := former.requireSettled(newPayment("online", "1")).Sequence
+	former.stop()
+	cluster.advanceDays(windowDays + 1)
+	cluster.reassignAccounts(protocol.Version5)
+	successor := cluster.startGateway(2)
+	successor.addPredecessor(sequence)
+	successor.waitUntilReady()
+	require.WaitUntil(t, time.Minute, "dated payments go ahead", func() bool {
+		indexes := successor.gateway.returns.Predecessors.ListUnexpired(payment.CurrentDay)
+		return len(indexes) == 1 && indexes[0].AllowsDatedBypass(payment.CurrentDay)
+	})
+	require.Equal(t, successor.submitPayment(cluster.newDatedPayment("online", 0), http.StatusConflict).Reason, "duplicate_id")
+	successor.requireOutcomes("duplicate_id settled", cluster.newDatedPayment("online", 0), cluster.newDatedPayment("new", 0))
+}
+
 // W3741
 func TestSuccessorPaysBesideReplicasThatLackTheQueryForUndatedPayments(t *testing.T) {
 	cluster := newScriptedClusterOfVersion(t, protocol.Version5)
@@ -173,4 +193,24 @@ func TestSuccessorRepeatsEachPaymentOfVersion1WithOneID(t *testing.T) {
 	last.Creditor = other.Creditor
 	successor.requireOutcomes("repeated", newPayment("shared", "1"))
 	successor.requireOutcomes("repeated", last)
+}
+
+// W3941
+func TestIndexOfUndatedPaymentsOutlastsALaterLastBlockOfAParticipant(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	former := cluster.startPayer()
+	sequence := former.requireSettled(newPayment("old", "1")).Sequence
+	former.stop()
+	successor := cluster.startSuccessor()
+	successor.requireOutcomes("repeated", newPayment("old", "1"))
+	for index := range 2 * sequence {
+		successor.requireSettled(newSuccessorPayment(fmt.Sprint("own-", index)))
+	}
+	successor.stop()
+	cluster.missingSequence.Store(uint64(sequence))
+	// The ledger names a later last block after a decision on one of the participant's reservations.
+	successor = cluster.startGateway(2)
+	successor.addPredecessor(cluster.chain.GetLastSequence())
+	undated := successor.gateway.returns.Predecessors.ListUnexpired(payment.CurrentDay)
+	require.WaitUntil(t, 30*time.Second, "the index is complete without its block", undated[len(undated)-1].IsComplete)
 }

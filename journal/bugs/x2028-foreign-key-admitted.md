@@ -10,3 +10,4 @@
 - **Cost.** An open admission takes 192 more bytes of state for each applicant. Its decision pauses execution for three signature checks each, at about 20 µs a check in `BenchmarkVerify`.
   An admission that is open at the activation fails and must be proposed again, and a command of v0.5.0 can approve one but not propose it. An independent test found that missing from the upgrade guide (M3746). The rules of version 5 keep the bug.
 - **Tests.** `TestFaultyVoterCannotHaveAnotherFirmsKeyAdmitted`, which was expected to fail, and those of `internal/core/governance/keyproofs_test.go`.
+  `TestFaultyVoterCannotHaveAnotherFirmsKeyAdmittedInVersion5` is the expected failure under version 5, whose rules cannot change.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -56,4 +57,15 @@ func TestAdmissionOfVersion5CarriesNoProofs(t *testing.T) {
 	f.approveProposal(unproven, 3)
 	f.requireStage(unproven, StageFailed)
 	f.requireStage(f.proposeChange(double, 0, 1, 2, 3), StageDone)
+}
+
+func TestFaultyVoterCannotHaveAnotherFirmsKeyAdmittedInVersion5(t *testing.T) {
+	f, _ := newParticipantFixture(t)
+	f.context.Committee.Version = protocol.Version5
+	victim, forged := f.newAdmission(1), f.newAdmission(1)
+	forged.Applicants[0].Keys.Clients[1] = victim.Applicants[0].Keys.Clients[1]
+	f.approveProposal(f.proposeWithProofs(forged, nil).Proposal, 0, 1, 2)
+	require.Equal(t, f.proposeWithProofs(f.newAdmission(1), nil).Refusal, RefusalNone)
+	refusal := f.proposeWithProofs(victim, nil).Refusal
+	knownbug.ExpectFailure(t, "X2028", func(t testing.TB) { require.Equal(t, refusal, RefusalNone) })
 }

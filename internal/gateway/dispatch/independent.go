@@ -22,7 +22,7 @@ func (t *Term) SubmitEach(ctx context.Context, rows []Row, attempt *Attempt, rep
 	}
 	submission := independentSubmission{Term: t, rows: rows, attempt: attempt, report: report}
 	isPaying := wait.IsClosed(t.ready) && t.lifetime.Err() == nil
-	if !isPaying || !t.tryFindInheritedHolders(ctx, rows) || !t.tryRefuseMisreadRepeats(ctx, rows) {
+	if !isPaying || t.findInheritedHolders(ctx, rows, false) != nil || !t.tryRefuseMisreadRepeats(ctx, rows) {
 		for index := range rows {
 			report(index, nil, ErrSubmitAlone)
 		}

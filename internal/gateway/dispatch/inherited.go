@@ -5,6 +5,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"mirova.example/viewsync/internal/gateway/incomingindex"
@@ -18,41 +19,31 @@ func NewRecord(entry *query.Entry) *outgoingindex.Record {
 	return &outgoingindex.Record{Sequence: entry.Sequence, Index: entry.Index, Time: int64(entry.Time), Instruction: entry.Instruction, Result: entry.Result}
 }
 
+// errWaitRequired means that a search of a predecessor's payments needs a wait that its caller does not allow.
+var errWaitRequired = errors.New("the search of a former member's payments requires a wait")
+
 // findInheritedHolders sets inherited of each of rows. The payments of a predecessor never change, so this precedes the queue,
-// and a wait for an index delays no other request.
-func (t *Term) findInheritedHolders(ctx context.Context, rows []Row) error {
+// and a wait for an index delays no other request. Unless mayWait is set, it returns errWaitRequired in place of a wait.
+func (t *Term) findInheritedHolders(ctx context.Context, rows []Row, mayWait bool) error {
 	cutoff := t.GetCutoff()
 	for _, index := range t.config.Predecessors.ListUnexpired(cutoff) {
-		if err := t.searchPredecessor(ctx, index, rows, cutoff); err != nil {
+		if err := t.searchPredecessor(ctx, index, rows, cutoff, mayWait); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// tryFindInheritedHolders is findInheritedHolders that waits for no index, and reports whether it has succeeded.
-func (t *Term) tryFindInheritedHolders(ctx context.Context, rows []Row) bool {
-	cutoff := t.GetCutoff()
-	for _, index := range t.config.Predecessors.ListUnexpired(cutoff) {
-		if !index.IsComplete() && slices.ContainsFunc(rows, func(row Row) bool { return row.needsIndex(index, cutoff) }) {
-			return false
-		}
-	}
-	return t.findInheritedHolders(ctx, rows) == nil
-}
-
-func (r *Row) needsIndex(index *incomingindex.Index, cutoff payment.Date) bool {
-	return r.kind == payment.KindTransfer && !r.isLiquidity && (r.date == 0 || !index.AllowsDatedBypass(cutoff))
-}
-
-func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index, rows []Row, cutoff payment.Date) error {
+func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index, rows []Row, cutoff payment.Date, mayWait bool) error {
 	var subjects []payment.Subject
 	var subjectRows []*Row
+	isPartial := index.AllowsDatedBypass(cutoff)
 	for offset := range rows {
 		row := &rows[offset]
-		if !row.needsIndex(index, cutoff) {
+		if row.kind != payment.KindTransfer || row.isLiquidity {
 			continue
 		}
+		isPartial = isPartial && row.date != 0
 		for _, subject := range row.subjects {
 			subjects = append(subjects, subject)
 			subjectRows = append(subjectRows, row)
@@ -61,19 +52,20 @@ func (t *Term) searchPredecessor(ctx context.Context, index *incomingindex.Index
 	if len(subjects) == 0 {
 		return nil
 	}
-	entries, err := index.FindSent(ctx, subjects, cutoff)
+	if !mayWait && !isPartial && !index.IsComplete() {
+		return errWaitRequired
+	}
+	lists, err := index.ListSent(ctx, subjects, cutoff, isPartial)
 	if err != nil {
 		return err
 	}
-	for offset, entry := range entries {
-		if entry == nil {
-			continue
-		}
-		earlier, err := index.ListSentInVersion1(ctx, subjects[offset])
-		if err != nil {
-			return err
-		}
-		for _, candidate := range append([]*query.Entry{entry}, earlier...) {
+	if entries := slices.Concat(lists...); mayWait {
+		index.ApplyDecisions(ctx, entries...)
+	} else if slices.ContainsFunc(entries, incomingindex.IsReserved) {
+		return errWaitRequired
+	}
+	for offset, candidates := range lists {
+		for _, candidate := range candidates {
 			if err := t.compareInherited(subjectRows[offset], subjects[offset], candidate); err != nil {
 				return err
 			}
@@ -93,7 +85,7 @@ func (t *Term) compareInherited(row *Row, subject payment.Subject, entry *query.
 		return err
 	case subject.Kind == payment.SubjectPaymentID && !row.resemblesRecord(record):
 	case record.IsReserved():
-		// The ledger reports the outcome of a reservation only to its payer.
+		// The decision has not been made, or the search has not reached it.
 		row.refusal = payment.ReasonDuplicateID
 	default:
 		row.inherited = record

@@ -126,7 +126,7 @@ func (t *Term) executeRows(ctx context.Context, rows []Row, attempt *Attempt) ([
 	if err := t.waitForSignal(ctx, t.ready); err != nil {
 		return nil, err
 	}
-	if err := t.findInheritedHolders(ctx, rows); err != nil {
+	if err := t.findInheritedHolders(ctx, rows, true); err != nil {
 		return nil, err
 	}
 	if err := t.refuseMisreadRepeats(ctx, rows); err != nil {

@@ -45,8 +45,9 @@ func (s *Server) findPredecessorEntry(ctx context.Context, term *dispatch.Term, 
 	switch {
 	case err != nil:
 		return nil, err
-	case entry != nil && payment.PeekIsReserved(entry.Result):
-		return nil, fmt.Errorf("former member %d reserved this payment in block %d and left before the decision; find that in an export", entry.Member, entry.Sequence)
+	case incomingindex.IsReserved(entry):
+		return nil, fmt.Errorf("former member %d reserved this payment in block %d and left before the decision, which the gateway has not found; "+
+			"retry later, or search an export", entry.Member, entry.Sequence)
 	// A lookup without a fence needs no replica.
 	case entry != nil || !selected.isFencing || s.Reader.IsParticipant():
 		return entry, nil
@@ -62,6 +63,9 @@ func (s *Server) findFormerOwnerEntry(ctx context.Context, term *dispatch.Term, 
 			return nil, err
 		}
 		latest = incomingindex.SelectLater(latest, entries[0])
+		if latest == entries[0] {
+			index.ApplyDecisions(ctx, latest)
+		}
 	}
 	return latest, nil
 }
@@ -118,7 +122,7 @@ func (s *Server) reportInheritedStatus(ctx context.Context, term *dispatch.Term,
 		return err
 	case !isByUETR:
 		status.outcome = iso20022.Outcome{Uncertainty: iso20022.UncertainFormerOwner}
-	case payment.PeekIsReserved(entries[0].Result):
+	case incomingindex.IsReserved(entries[0]):
 		status.outcome = iso20022.Outcome{IsPending: true}
 	default:
 		status.outcome = iso20022.Outcome{}

@@ -10,6 +10,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/storage/recordstore"
 	"mirova.example/viewsync/internal/support/recovery"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
@@ -67,13 +68,17 @@ func (x *Index) visitRecords(ctx context.Context, keys []string, last protocol.S
 	return err
 }
 
-// visitValues waits as WaitUntilCovered does. It then calls visit with the encoded records of each key, until that reports
-// isLast. Calls for different keys are concurrent.
+// visitValues waits as WaitUntilCovered does, and then calls readValues.
 func (x *Index) visitValues(ctx context.Context, keys []string, last protocol.Sequence, visit func(index int, value []byte) (isLast bool)) error {
 	store, err := x.waitForBlock(ctx, cmp.Or(x.retirement, last))
 	if err != nil {
 		return err
 	}
+	return x.readValues(ctx, store, keys, visit)
+}
+
+// readValues calls visit with the encoded records of each key in store, until that reports isLast. Calls for different keys are concurrent.
+func (x *Index) readValues(ctx context.Context, store *recordstore.Store, keys []string, visit func(index int, value []byte) (isLast bool)) error {
 	if x.lookupSlots.Acquire(ctx, 1) != nil {
 		return errReadUnfinished
 	}

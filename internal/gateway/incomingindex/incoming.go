@@ -60,6 +60,8 @@ type Config struct {
 	ConnectCheckpoints func(window, undated *Index) Publisher
 	// retirement is the last block of a former member, or 0. The index of a former member also holds what it sent.
 	retirement protocol.Sequence
+	// decisions is shared by both indexes of a former member.
+	decisions *decisionSearch
 	// isUndated selects the former member's index of undated payments.
 	isUndated bool
 }
@@ -267,7 +269,9 @@ func (x *Index) closeStore() {
 func (x *Index) encodeState(cursor protocol.Sequence) []byte {
 	format := "incoming 2"
 	if x.isUndated {
-		format = "undated 1"
+		// The ledger names a later retirement of a participant after each decision on one of its reservations. The difference
+		// from retirement is the same for every gateway and process.
+		format, cursor = "undated 2", cursor-x.retirement
 	} else if x.retirement != 0 {
 		format = "former member 1"
 	}

@@ -31,7 +31,7 @@ type Publisher interface {
 	GetUndatedCursor() protocol.Sequence
 }
 
-// task is an Index or a Publisher.
+// task is an Index, a decisionSearch or a Publisher.
 type task interface {
 	Run(ctx context.Context, reportFailure func(error))
 }
@@ -52,7 +52,7 @@ type Predecessors struct {
 // NewPredecessors returns an empty set. config is that of the member's own index.
 func NewPredecessors(config Config) *Predecessors {
 	return &Predecessors{
-		config: config, added: make(chan task, 3*protocol.MaxMembers),
+		config: config, added: make(chan task, 4*protocol.MaxMembers),
 		indexes: map[protocol.MemberID]*Index{}, failures: map[task]error{},
 	}
 }
@@ -112,6 +112,7 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	if config.Identity.Member = member; config.retirement == 0 {
 		return fmt.Errorf("the gateway has not yet learned the epoch in which member %d left", member)
 	}
+	config.decisions = newDecisionSearch(config.Reader, member)
 	index := New(config)
 	config.Directory, config.isUndated = config.Directory+"-undated", true
 	index.undated = New(config)
@@ -124,6 +125,7 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	p.list.Store(new(append(slices.Clip(p.ListIndexes()), index)))
 	p.added <- index
 	p.added <- index.undated
+	p.added <- config.decisions
 	if index.publisher != nil {
 		p.added <- index.publisher
 	}

@@ -12,6 +12,7 @@ import (
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/storage/recordstore"
 	"mirova.example/viewsync/payment"
 )
 
@@ -88,7 +89,7 @@ func (x *Index) hasExpired(cutoff payment.Date) bool {
 	return day != nil && *day < cutoff
 }
 
-// AllowsDatedBypass reports whether dated payments go ahead without this incomplete index of undated payments. That holds only for a member
+// AllowsDatedBypass reports whether dated payments do not wait for the rest of this index of undated payments. That holds only for a member
 // that left before both cutoff and protocol version 6: an upgrade starts its index, when its blocks may have been offline for years.
 func (x *Index) AllowsDatedBypass(cutoff payment.Date) bool {
 	if !x.isUndated || x.IsComplete() || !x.window.hasExpired(cutoff) || time.Since(x.creationTime) < datedBypassDelay {
@@ -98,30 +99,60 @@ func (x *Index) AllowsDatedBypass(cutoff payment.Date) bool {
 }
 
 // FindSent returns, for each subject, the latest outcome of a payment with that identifier which the former member sent from
-// cutoff on or without a date, or nil. A payment that was reserved when the member left has only that outcome. It first waits as WaitUntilCovered does.
+// cutoff on or without a date, or nil. A reserved payment may have a decision that only ApplyDecisions finds. It first waits as WaitUntilCovered does.
 func (x *Index) FindSent(ctx context.Context, subjects []payment.Subject, cutoff payment.Date) ([]*query.Entry, error) {
+	store, err := x.waitForBlock(ctx, x.retirement)
+	if err != nil {
+		return nil, err
+	}
+	return x.readSent(ctx, store, subjects, cutoff)
+}
+
+func (x *Index) readSent(ctx context.Context, store *recordstore.Store, subjects []payment.Subject, cutoff payment.Date) ([]*query.Entry, error) {
 	keys := make([]string, len(subjects))
 	for index, subject := range subjects {
 		keys[index] = getSentKey(subject)
 	}
 	entries := make([]*query.Entry, len(subjects))
-	err := x.visitValues(ctx, keys, x.retirement, func(index int, value []byte) (isLast bool) {
+	err := x.readValues(ctx, store, keys, func(index int, value []byte) (isLast bool) {
 		entries[index] = SelectLater(entries[index], decodeSentEntry(value, cutoff))
 		return false
 	})
 	if err == nil && x.isUndated {
-		err = x.applyOutcomes(ctx, entries)
+		err = x.applyOutcomes(ctx, store, entries)
 	}
 	return entries, err
 }
 
-// ListSentInVersion1 returns the payments with the ID of subject that the former member sent under protocol version 1, in which
+// ListSent returns, for each subject, the result of FindSent unless that is nil, and then its payments of protocol version 1.
+// If isPartial is set, it does not wait, and searches the blocks that the index has read.
+func (x *Index) ListSent(ctx context.Context, subjects []payment.Subject, cutoff payment.Date, isPartial bool) ([][]*query.Entry, error) {
+	last := x.retirement
+	if isPartial {
+		last = 0
+	}
+	lists := make([][]*query.Entry, len(subjects))
+	store, err := x.waitForBlock(ctx, last)
+	if store == nil {
+		return lists, err
+	}
+	entries, err := x.readSent(ctx, store, subjects, cutoff)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		if entries[index] != nil {
+			lists[index], err = x.listSentInVersion1(ctx, store, subjects[index])
+			lists[index] = slices.Insert(lists[index], 0, entries[index])
+		}
+	}
+	return lists, err
+}
+
+// listSentInVersion1 returns the payments with the ID of subject that the former member sent under protocol version 1, in which
 // several could have one ID.
-func (x *Index) ListSentInVersion1(ctx context.Context, subject payment.Subject) (entries []*query.Entry, _ error) {
+func (x *Index) listSentInVersion1(ctx context.Context, store *recordstore.Store, subject payment.Subject) (entries []*query.Entry, _ error) {
 	if !x.isUndated || subject.Kind != payment.SubjectPaymentID || x.Reader.GetEpochs().GetCommittee(0).Version != protocol.Version1 {
 		return nil, nil
 	}
-	err := x.visitValues(ctx, []string{getSentKey(subject)}, x.retirement, func(_ int, value []byte) (isLast bool) {
+	err := x.readValues(ctx, store, []string{getSentKey(subject)}, func(_ int, value []byte) (isLast bool) {
 		if entry := decodeSentEntry(value, 0); entry.Time == 0 {
 			entries = append(entries, entry)
 		}

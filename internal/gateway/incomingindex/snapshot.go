@@ -32,7 +32,11 @@ func (x *Index) decodeState(state []byte) (cursor protocol.Sequence, isValid boo
 		return 0, len(state) == 0
 	}
 	cursor = protocol.Sequence(binary.BigEndian.Uint64(state[len(state)-8:]))
-	return cursor, bytes.Equal(state, x.encodeState(cursor))
+	if x.isUndated {
+		cursor += x.retirement
+	}
+	// The cursor 0 of a gateway with a later retirement is negative.
+	return protocol.Sequence(max(int64(cursor), 0)), bytes.Equal(state, x.encodeState(cursor))
 }
 
 // TakeSnapshot returns the durable part of the index, which the caller must release, or nil if it is unusable.

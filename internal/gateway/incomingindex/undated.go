@@ -181,11 +181,11 @@ func isOutcomeRecord(entry *query.Entry, instruction *payment.Instruction) bool 
 }
 
 // applyOutcomes gives each of entries that is reserved the position, time and result of its decision, if the index holds that.
-func (x *Index) applyOutcomes(ctx context.Context, entries []*query.Entry) error {
+func (x *Index) applyOutcomes(ctx context.Context, store *recordstore.Store, entries []*query.Entry) error {
 	var keys []string
 	var reserved []*query.Entry
 	for _, entry := range entries {
-		if entry != nil && payment.PeekIsReserved(entry.Result) {
+		if IsReserved(entry) {
 			keys = append(keys, getOutcomeKey(getPosition(entry)))
 			reserved = append(reserved, entry)
 		}
@@ -193,7 +193,7 @@ func (x *Index) applyOutcomes(ctx context.Context, entries []*query.Entry) error
 	if len(keys) == 0 {
 		return nil
 	}
-	return x.visitValues(ctx, keys, x.retirement, func(index int, value []byte) (isLast bool) {
+	return x.readValues(ctx, store, keys, func(index int, value []byte) (isLast bool) {
 		entry := reserved[index]
 		outcome, _ := payment.DecodeResult(decodeSentEntry(value, 0).Result) // selectUndatedRecords has decoded it.
 		reservation := &outgoingindex.Record{Sequence: entry.Sequence, Index: entry.Index, Result: entry.Result}
