@@ -25,6 +25,8 @@ type linkCache struct {
 	// pages holds the latest verified pages, oldest first. They serve the way forward again, and the member's other readers.
 	pages     []cachedPage
 	pageBytes int
+	// searchStepCount counts the calls of addEmptyRange.
+	searchStepCount int
 	// followTime is when the latest read that waits for new blocks began.
 	followTime time.Time
 	// fetches holds those that are running.
@@ -80,6 +82,38 @@ func (l *linkCache) addPage(first protocol.Sequence, page *LinkedHistory) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.appendPage(added)
+}
+
+// addEmptyRange keeps the result of a search: none of the blocks first to last concerns the participant.
+func (l *linkCache) addEmptyRange(first, last protocol.Sequence) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.searchStepCount++
+	if index := l.findEmptyRange(last); index >= 0 {
+		first = min(first, l.pages[index].first)
+		l.pages = slices.Delete(l.pages, index, index+1)
+	}
+	l.appendPage(cachedPage{first: first, last: last})
+}
+
+// skipEmptyRange returns the block before the empty range that ends at block last, or last if there is none.
+func (l *linkCache) skipEmptyRange(last protocol.Sequence) protocol.Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := l.findEmptyRange(last); index >= 0 {
+		return max(l.pages[index].first, 1) - 1
+	}
+	return last
+}
+
+// findEmptyRange returns the index in pages of the empty range that ends at block last, or -1. The caller holds the mutex.
+func (l *linkCache) findEmptyRange(last protocol.Sequence) int {
+	return slices.IndexFunc(l.pages, func(page cachedPage) bool { return len(page.entries) == 0 && page.last == last })
+}
+
+// appendPage evicts the oldest pages beyond the bounds. The caller holds the mutex.
+func (l *linkCache) appendPage(added cachedPage) {
 	l.pages = append(l.pages, added)
 	l.pageBytes += added.size
 	for l.pageBytes > maxCachedPageBytes || len(l.pages) > maxCachedPageCount {
@@ -115,5 +149,5 @@ func selectEntries(entries []Entry, first, last protocol.Sequence) (selected []E
 func (r *Reader) CountFollowedLinks() int {
 	r.links.mutex.Lock()
 	defer r.links.mutex.Unlock()
-	return len(r.links.pageEnds)
+	return len(r.links.pageEnds) + r.links.searchStepCount
 }

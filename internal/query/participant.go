@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -151,9 +152,12 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 			continue
 		}
 		mayShare = true
-		page, err := r.links.runFetch(ctx, fetch, func(ctx context.Context) (*receivedHistory, error) {
+		page, err := r.runFetchWithSearch(ctx, fetch, last, func(ctx context.Context) (*receivedHistory, error) {
 			return r.fetchLinkedHistory(ctx, first, pageEnd, senders, func(page *LinkedHistory) bool { return isFollowing && poll.skipPage(page, first) })
 		})
+		if errors.Is(err, errLinkSearchEnded) {
+			continue
+		}
 		if err != nil {
 			return nil, 0, fmt.Errorf("read the member's payments from block %d: %w", first, err)
 		}

@@ -3,12 +3,13 @@ package queryserver
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -25,22 +26,72 @@ func (s offlineSource) ReadExecutedBlock(ctx context.Context, sequence protocol.
 	return s.Source.ReadExecutedBlock(ctx, sequence)
 }
 
+// H3209
 func TestParticipantReadsEarlierBlocksWhileALaterOneIsOffline(t *testing.T) {
+	const offlineSequence = sparseInterval*(blockCount/sparseInterval/2) + 1
+	for _, member := range []protocol.MemberID{denseMember, sparseMember, idleMember} {
+		for _, last := range []protocol.Sequence{2, 10, sparseInterval + 1, offlineSequence - 1} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newParticipantFixture(t)
+				expected, err := readRange(t.Context(), f.newReader(member), 2, last)
+				require.NoError(t, err)
+				for replica, handler := range f.handlers {
+					config := handler.config
+					config.Source = offlineSource{config.Source, offlineSequence}
+					f.handlers[replica] = NewHandler(config)
+				}
+				reader, startTime := f.newReader(member), time.Now()
+				actual, err := readRange(t.Context(), reader, 2, last)
+				require.NoError(t, err)
+				require.Equal(t, slices.Equal(actual, expected), true)
+				require.Equal(t, time.Since(startTime) < 5*time.Second, true)
+				// A range that includes an offline block of the member has no answer.
+				_, err = readRange(t.Context(), reader, 2, offlineSequence+1)
+				require.Equal(t, err == nil, member == idleMember)
+			})
+		}
+	}
+}
+
+// readRange returns the instructions of the blocks first to last.
+func readRange(ctx context.Context, reader *query.Reader, first, last protocol.Sequence) (instructions []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for first <= last {
+		entries, next, err := reader.ReadEntries(ctx, first, last)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			instructions = append(instructions, string(entry.Instruction))
+		}
+		first = next
+	}
+	return instructions, nil
+}
+
+func TestSearchOfASlowArchiveContinuesAfterATimeout(t *testing.T) {
+	const last, offlineSequence = 15 * sparseInterval, 15*sparseInterval + 1
 	synctest.Test(t, func(t *testing.T) {
-		f := newParticipantFixture(t)
+		f := newSlowFixture(t, 100*time.Millisecond)
+		f.application.lastSequences[idleMember] = offlineSequence
 		for replica, handler := range f.handlers {
 			config := handler.config
-			config.Source = offlineSource{config.Source, blockCount / 2}
+			config.Source = offlineSource{config.Source, offlineSequence}
 			f.handlers[replica] = NewHandler(config)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		entries, _, err := f.newReader(denseMember).ReadEntries(ctx, 2, 2)
-		require.NoError(t, err)
-		require.Equal(t, len(entries), 1)
-		knownbug.ExpectFailure(t, "H3209", func(t testing.TB) {
-			_, _, err := f.newReader(denseMember).ReadEntries(ctx, 2, 10)
-			require.NoError(t, err)
-		})
+		reader := f.newReader(idleMember)
+		for {
+			linkCount := reader.CountFollowedLinks()
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			entries, next, err := reader.ReadEntries(ctx, 2, last)
+			cancel()
+			if err == nil {
+				require.Equal(t, len(entries), 0)
+				require.Equal(t, next, last+1)
+				return
+			}
+			require.Equal(t, reader.CountFollowedLinks() > linkCount, true)
+		}
 	})
 }

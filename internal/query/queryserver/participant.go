@@ -98,15 +98,22 @@ func (s *scanner) findLinkedBlock(ctx context.Context, member protocol.MemberID,
 	if newest <= last {
 		return newest, nil
 	}
-	switch part, err := s.readParticipantBlock(ctx, member, last); {
-	case err != nil:
-		return 0, err
-	case len(part.linked) > 0:
-		return last, nil
-	case first == last:
-		return 0, nil
-	}
 	startTime := time.Now()
+	// A short range is searched block by block, since the later blocks may be offline.
+	isShort := last-first < query.MaxLinkSearchBlocks
+	for sequence := last; isShort || sequence == last; sequence-- {
+		switch part, err := s.readParticipantBlock(ctx, member, sequence); {
+		case err != nil:
+			return 0, err
+		case len(part.linked) > 0:
+			return sequence, nil
+		case sequence == first:
+			return 0, nil
+		case isShort && time.Since(startTime) >= maxPageTime:
+			// The next attempt finds these blocks in the cache.
+			return 0, fmt.Errorf("too many blocks before block %d do not concern participant %d; the search ended at block %d", last, member, sequence)
+		}
+	}
 	for skippedCount, retryCount := 0, 0; newest > last; {
 		part, err := s.readParticipantBlock(ctx, member, newest)
 		switch {

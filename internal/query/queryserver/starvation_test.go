@@ -47,14 +47,17 @@ func TestCheapQueriesPassThoseOfManyExpensiveParticipants(t *testing.T) {
 }
 
 func TestSearchForAParticipantsEarlierBlockEndsInTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newSlowFixture(t, 100*time.Millisecond)
-		start := time.Now()
-		request := &query.Request{Kind: query.KindLinkedHistory, First: 1, Last: 2}
-		_, err := f.handlers[0].HandleQuery(t.Context(), getClientKey(sparseMember), protocol.Encode(request))
-		require.ErrorContains(t, err, "too many blocks")
-		require.Equal(t, time.Since(start) < 2*maxPageTime, true)
-	})
+	// The first range is searched block by block, and the second from the newest block.
+	for _, last := range []protocol.Sequence{sparseInterval, 4 * sparseInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSlowFixture(t, 100*time.Millisecond)
+			start := time.Now()
+			request := &query.Request{Kind: query.KindLinkedHistory, First: 1, Last: last}
+			_, err := f.handlers[0].HandleQuery(t.Context(), getClientKey(sparseMember), protocol.Encode(request))
+			require.ErrorContains(t, err, "too many blocks")
+			require.Equal(t, time.Since(start) < 2*maxPageTime, true)
+		})
+	}
 }
 
 func TestCheapQueryPassesExpensiveOnesThatBeginAtOnce(t *testing.T) {
