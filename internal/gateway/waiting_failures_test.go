@@ -10,7 +10,6 @@ import (
 	"mirova.example/viewsync/internal/gateway/election"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -38,17 +37,36 @@ func TestStandbyTakesOverFromACutOffPayerWhileItsOnlyRequestIsDeferred(t *testin
 	cluster.requireTotalPaid(200)
 }
 
-func TestCallEndsOnceTheLedgerHasRefundedItsReservation(t *testing.T) {
+// H3206
+func TestCallGetsExpiredAfterAHaltThatOutlastsTheDuplicateWindow(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee, payer := cluster.startManualPayee(), cluster.startPayer()
 	submitted := newInstantPayment("p", shortDeadline)
 	submitted.Date = cluster.chain.GetTime().UTC().Format(time.DateOnly)
-	// The block after the reservation is the first after a halt that outlasts the duplicate window.
 	var haltDays int
 	cluster.setScript(func(request *protocol.Request) delivery {
 		cluster.chain.SetTime(time.Now().AddDate(0, 0, haltDays))
 		if hasInstruction(request, payment.KindTransfer) {
 			haltDays = windowDays + 2
+		}
+		return executeAndReply
+	})
+	require.Equal(t, payer.submitPayment(submitted, http.StatusOK).Reason, "expired")
+	require.Equal(t, payee.getPosition().IncomingReservedCount, 0)
+	cluster.requireTotalPaid(0)
+}
+
+func TestCallEndsOnceTheLedgerHasRefundedItsReservation(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer := cluster.startManualPayee(), cluster.startPayer()
+	submitted := newInstantPayment("p", shortDeadline)
+	submitted.Date = cluster.chain.GetTime().UTC().Format(time.DateOnly)
+	// The block after the reservation is the first after a halt that outlasts the duplicate window, and the next one follows a second halt.
+	var haltDays int
+	cluster.setScript(func(request *protocol.Request) delivery {
+		cluster.chain.SetTime(time.Now().AddDate(0, 0, haltDays))
+		if hasInstruction(request, payment.KindTransfer) || haltDays == windowDays+2 {
+			haltDays += windowDays + 2
 		}
 		return executeAndReply
 	})
@@ -62,7 +80,7 @@ func TestCallEndsOnceTheLedgerHasRefundedItsReservation(t *testing.T) {
 		t.Fatalf("the response is %s, expected that the amount is no longer reserved", body)
 	}
 	require.Equal(t, cluster.countRequests(payment.KindRecordOutcome), 1)
-	knownbug.ExpectFailure(t, "H3206", func(t testing.TB) { require.Equal(t, response.StatusCode, http.StatusOK) })
+	require.Equal(t, response.StatusCode, http.StatusGatewayTimeout)
 }
 
 // countRequests returns the number of distinct requests with an instruction of kind that have arrived.

@@ -27,5 +27,11 @@ and the call got "the amount is reserved" at its timeout. The collector treated 
 After `not_reserved`, the collector now reads the outbox once more. If that has no outcome, it drops the payment, and its calls end at once with `outcome_unknown` and a message that the amount is no longer reserved.
 `TestCallEndsOnceTheLedgerHasRefundedItsReservation` shows it.
 
-**Open.** The call does not get `expired`, as it did in v0.5.0, and that part of the test is expected to fail. The refund has no position in history, and an outbox that has just dropped the day of a settled payment
-lacks its outcome in the same way, so the gateway cannot prove that answer. It needs a ledger rule that keeps the refund as an outcome for the payer to record.
+## After a halt, the refund overtook the release
+
+The call then got 504 in place of the `expired` of v0.5.0. The refund has no position in history, so the gateway cannot prove that answer. The 30 s counted from the deadline, and so passed during the halt, when no gateway could release.
+They now count from the first close at which the reservation was overdue. The gateways thus have at least one business day of a running cluster, and the call's own gateway releases with the transfer that it holds.
+The rule reads only the times of closed days, so no encoding changes. Keeping the refund as an outcome for the payer to record was rejected: it would have no entry in history for the outcome's position to name.
+
+`TestCallGetsExpiredAfterAHaltThatOutlastsTheDuplicateWindow` was the expected failure. `TestCallEndsOnceTheLedgerHasRefundedItsReservation` now has two such halts with one block between them, after which 504 is still the true answer.
+The cost is that a reservation which nobody can release may be refunded one close later.

@@ -47,14 +47,28 @@ func (p *payer) getRetentionCutoff(cutoff payment.Date) payment.Date {
 	return cutoff
 }
 
-// abandonmentDelay leaves a release, which has an outcome in history, to the gateways first. It matters only in a trial
-// cluster whose business days last seconds.
+// abandonmentDelay leaves a release, which has an outcome in history, to the gateways first. It counts from a close at which
+// the reservation was overdue, and not from its deadline, because no gateway can release during a halt.
 const abandonmentDelay = 30 * time.Second
 
-// releaseAbandonedReservations releases each undecided, dated reservation that is overdue by abandonmentDelay and whose partition has
-// been dropped. A decision repeats the transfer, whose block may then be offline, and no gateway holds the payment any more.
+// findLatestCloseTime returns the time of the latest block that has closed a day and is not after limit.
+func (s *state) findLatestCloseTime(limit time.Time) (_ time.Time, exists bool) {
+	for index := range slices.Backward(s.closedDays) {
+		if _, closeTime := payment.PeekDayEnd(s.closedDays[index].summary); closeTime <= limit.UnixNano() {
+			return time.Unix(0, closeTime), true
+		}
+	}
+	return time.Time{}, false
+}
+
+// releaseAbandonedReservations releases each undecided, dated reservation whose partition has been dropped, and that was overdue at a close
+// at least abandonmentDelay ago. A decision repeats the transfer, whose block may then be offline, and no gateway holds the payment any more.
 func (ledger *Ledger) releaseAbandonedReservations(blockTime time.Time) {
 	s := ledger.state
+	closeTime, exists := s.findLatestCloseTime(blockTime.Add(-abandonmentDelay))
+	if !exists {
+		return
+	}
 	for payer, own := range s.reservations.members {
 		if own == nil || own.outgoing.getLength() == 0 {
 			continue
@@ -65,7 +79,7 @@ func (ledger *Ledger) releaseAbandonedReservations(blockTime time.Time) {
 			if s.findDay(position.Sequence, position.Sequence).Partition >= cutoff {
 				break
 			}
-			if reserved.isDated && !reserved.isDecided() && reserved.deadline.HasPassed(blockTime.Add(-abandonmentDelay)) {
+			if reserved.isDated && !reserved.isDecided() && reserved.deadline.HasPassed(closeTime) {
 				ledger.table.addBalance(int(reserved.debtor), reserved.amount)
 				s.reservations.removeIncoming(payer, position, reserved)
 				abandoned = append(abandoned, position)

@@ -131,7 +131,10 @@ func TestGatewaysHaveTimeToReleaseAReservationAfterShortDays(t *testing.T) {
 	h.beginVersion6()
 	today := h.payer.execute(payment.AppendReadPayer(nil)).Today
 	h.payer.requireReason(encodePayment(payment.Transfer{Date: today, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(start)}), payment.ReasonReserved)
-	h.block.Time = start.Add(abandonmentDelay)
+	// A halt leaves the gateways no time, so the delay counts from the first close after it.
+	h.block.Time = start.Add(time.Hour)
+	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 10)
+	h.block.Time = h.block.Time.Add(abandonmentDelay - time.Second)
 	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 10)
 	h.block.Time = h.block.Time.Add(time.Second)
 	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 0)

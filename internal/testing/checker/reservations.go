@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -223,7 +224,10 @@ func (l *sequentialLedger) releaseAbandonedReservations(call *ledgerCall) {
 		return
 	}
 	for position, reserved := range maps.Clone(l.acceptance.reservations) {
-		isOverdue := reserved.outcome == nil && call.time.ToTime().Sub(time.UnixMilli(int64(reserved.transfer.ExpiresAt))) > 30*time.Second
+		isOverdue := reserved.outcome == nil && slices.ContainsFunc(l.closedDays, func(day *payment.Day) bool {
+			closeTime := time.Unix(0, day.CloseTime)
+			return closeTime.After(time.UnixMilli(int64(reserved.transfer.ExpiresAt))) && call.time.ToTime().Sub(closeTime) >= 30*time.Second
+		})
 		if isOverdue && reserved.transfer.Date != 0 && reserved.day < l.getRetentionCutoff(l.getPayer(reserved.debtor.owner)) {
 			l.acceptance.reservedAmounts[reserved.debtor.index] -= reserved.transfer.Amount
 			l.acceptance.removeReservation(position)
