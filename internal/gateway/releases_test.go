@@ -8,7 +8,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -82,21 +81,22 @@ func TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases(t *testing.T) 
 	require.Equal(t, waiting, "w")
 }
 
+// H3206
 func TestUndatedReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee, payer := cluster.startManualPayee(), cluster.startPayer()
 	cluster.withholdInstructions(payment.KindDecision)
-	submitted := newInstantPayment("o", shortDeadline)
-	payer.startPayment(api.NewPaymentRequest, submitted)
-	offline := payee.waitForReservation("o")
+	payer.requireSettled(newPayment("before", "1"))
+	offline := reservePayment(payer, payee, "o", shortDeadline)
+	reservePayment(payer, payee, "w", longDeadline)
 	payee.stop()
 	payer.stop()
 	cluster.followWallClock(0)
 	cluster.missingSequence.Store(uint64(offline.Sequence))
-	payee = startGateway(t, cluster.newGatewayDirectory(1, cluster.directories[2].Settings.Listen.Gateway))
-	knownbug.ExpectFailure(t, "H3206", func(t testing.TB) {
-		require.WaitUntil(t, shortDeadline+3*time.Second, "the payment is released", func() bool { return payee.getPosition().IncomingReservedCount == 0 })
-	})
-	// The outbox has the transfer, but finds it only by its ID.
-	require.Equal(t, cluster.startGateway(0).submitPayment(submitted, http.StatusOK).Reason, "expired")
+	payer = cluster.startGateway(0)
+	payer.waitForReservedCount(1)
+	var outcome api.Outcome
+	require.NoError(t, payer.client.Call(t.Context(), http.MethodGet, "/v1/payments/o", nil, &outcome))
+	require.Equal(t, outcome.Reason, "expired")
+	cluster.requireTotalPaid(100)
 }

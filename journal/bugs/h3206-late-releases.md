@@ -14,9 +14,11 @@ Independent tests of instant payments and of the limits found H3206. H2039 was k
 would make the gateway read arbitrary history. Agreement on the whole answer was rejected, because its cursor changes with every new reservation. The stream skips only what f+1 replicas call overdue, and only as far as each of f+1 allows.
 The collector's poll every 5 ms still asks one replica. It is a hint, which the sweep replaces within about a second.
 
-**Open.** A release repeats the transfer, and the ledger holds only its hash. From protocol version 6, the ledger itself refunds a dated payment that is still reserved when its day leaves the duplicate window.
-An undated one whose block no replica can read stays reserved until the archive file is back, or the payer sends the payment again: its outbox has the transfer, but no key for a position.
-With over 2,048 such reservations for one payee, its stream fails too. `TestUndatedReservationWhoseBlockIsOfflineIsReleased` is expected to fail.
+**Offline blocks.** A release repeats the transfer, and the ledger holds only its hash. From protocol version 6, the ledger itself refunds a dated payment that is still reserved when its day leaves the duplicate window.
+An undated one stayed reserved until the archive file was back, or the payer sent it again. While the search of history fails, the payer's gateway now scans the undated records of its outbox, which are in order of position,
+and pauses nine times as long between scans. A key for each position was rejected, since it would add an index entry to every instant payment and change the index's format.
+`TestUndatedReservationWhoseBlockIsOfflineIsReleased` shows it. It used to start only the payee's gateway, which cannot have the transfer, and now starts the payer's without a resend.
+No release is possible if neither a replica nor an outbox has the transfer, as for a payer that has left.
 
 **Tests.** `TestAbandonedReservationIsReleasedWhileTheOwnReplicaHidesIt`, `TestUnrecordedOutcomeDelaysNoRelease`, `TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases` and `TestOneFaultyPageDecidesNothing`.
 

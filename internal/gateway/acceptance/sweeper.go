@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"mirova.example/viewsync/internal/support/recovery"
@@ -31,6 +32,8 @@ type sweeper struct {
 	// oldestDecided has been the first of payment.ListDecided since oldestDecidedTime.
 	oldestDecided     payment.Position
 	oldestDecidedTime time.Time
+	// isOutgoingReleaseFailing means that the latest sweep of payment.ListOverdueOutgoing through history has failed.
+	isOutgoingReleaseFailing atomic.Bool
 }
 
 // sweepTask is one kind of sweep. None waits for another, since each can be stalled by itself.
@@ -45,15 +48,28 @@ type sweepTask struct {
 // Run sweeps until ctx ends. Once a second, reportFailure receives the errors of the latest sweeps, or nil.
 func (s *Service) Run(ctx context.Context, reportFailure func(error)) {
 	current := &sweeper{Service: s}
-	tasks := []*sweepTask{{
+	outgoing := &sweepTask{
+		getCount: func(counts payment.MemberPosition) uint32 { return counts.OutgoingCount },
+		run: func(ctx context.Context) error {
+			return current.releaseOverdue(ctx, payment.ListOverdueOutgoing, current.releaseReservations)
+		},
+	}
+	tasks := []*sweepTask{outgoing, {
 		getCount: func(counts payment.MemberPosition) uint32 { return counts.DecidedCount },
 		run:      current.recordDecided,
 	}, {
-		getCount: func(counts payment.MemberPosition) uint32 { return counts.OutgoingCount },
-		run:      func(ctx context.Context) error { return current.releaseOverdue(ctx, payment.ListOverdueOutgoing) },
-	}, {
 		getCount: func(counts payment.MemberPosition) uint32 { return counts.IncomingCount },
-		run:      func(ctx context.Context) error { return current.releaseOverdue(ctx, payment.ListOverdueIncoming) },
+		run: func(ctx context.Context) error {
+			return current.releaseOverdue(ctx, payment.ListOverdueIncoming, current.releaseReservations)
+		},
+	}, {
+		getCount: func(counts payment.MemberPosition) uint32 {
+			if outgoing.lastFailure == nil {
+				return 0
+			}
+			return counts.OutgoingCount
+		},
+		run: current.releaseFromOutbox,
 	}}
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -67,6 +83,7 @@ func (s *Service) Run(ctx context.Context, reportFailure func(error)) {
 		for _, task := range tasks {
 			task.startUnlessRunning(ctx, counts, &running)
 			failure = errors.Join(failure, task.lastFailure)
+			current.isOutgoingReleaseFailing.Store(outgoing.lastFailure != nil)
 		}
 		reportFailure(failure)
 	}
@@ -124,7 +141,8 @@ func (s *sweeper) recordDecided(ctx context.Context) error {
 	}
 }
 
-func (s *sweeper) releaseOverdue(ctx context.Context, list payment.ReservationList) error {
+// releaseOverdue calls release with each page of list, in ascending order.
+func (s *sweeper) releaseOverdue(ctx context.Context, list payment.ReservationList, release func(context.Context, []payment.Position) error) error {
 	overdue := payment.ReservationQuery{List: list, Time: payment.NewDeadline(time.Now().Add(-releaseDelay))}
 	var failure error
 	for {
@@ -133,7 +151,7 @@ func (s *sweeper) releaseOverdue(ctx context.Context, list payment.ReservationLi
 			failure = err
 			break
 		}
-		failure = cmp.Or(s.releaseReservations(ctx, page.Reservations), failure)
+		failure = cmp.Or(release(ctx, page.Reservations), failure)
 		if page.IsLast {
 			break
 		}
@@ -148,18 +166,12 @@ func (s *sweeper) releaseOverdue(ctx context.Context, list payment.ReservationLi
 // releaseReservations takes positions in ascending order. The blocks of the oldest may be offline, so after a failed
 // search it continues with the newer half of the rest.
 func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.Position) (failure error) {
-	releases := make([]payment.Decision, len(positions))
-	for index, position := range positions {
-		releases[index] = payment.Decision{Reservation: position, Verdict: payment.VerdictRelease}
-	}
+	releases := newReleases(positions)
 	for len(releases) > 0 {
 		searchContext, cancelSearch := context.WithTimeout(ctx, transferTimeout)
 		searchError := s.findReleasedTransfers(searchContext, releases)
 		cancelSearch()
-		open, _ := s.selectOpen(releases)
-		submitContext, cancelSubmit := context.WithTimeout(ctx, sweepTimeout)
-		_, err := s.submitDecisions(submitContext, open)
-		cancelSubmit()
+		err := s.submitReleases(ctx, releases)
 		failure = cmp.Or(failure, searchError, err)
 		if searchError == nil || err != nil {
 			break
@@ -168,4 +180,21 @@ func (s *sweeper) releaseReservations(ctx context.Context, positions []payment.P
 		releases = releases[(len(releases)+1)/2:]
 	}
 	return failure
+}
+
+func newReleases(positions []payment.Position) []payment.Decision {
+	releases := make([]payment.Decision, len(positions))
+	for index, position := range positions {
+		releases[index] = payment.Decision{Reservation: position, Verdict: payment.VerdictRelease}
+	}
+	return releases
+}
+
+// submitReleases orders those of releases that selectOpen returns.
+func (s *sweeper) submitReleases(ctx context.Context, releases []payment.Decision) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	open, _ := s.selectOpen(releases)
+	_, err := s.submitDecisions(ctx, open)
+	return err
 }
