@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/payments/api"
@@ -60,4 +62,31 @@ func TestReturnWithAMisreadIDDoesNotPayAgainWithoutALookup(t *testing.T) {
 	payee := cluster.startPayer().newScopedCaller("pay")
 	payee.requireSettled(newReturn("RÃœCK-1"))
 	payee.requireOutcomes("duplicate_id settled", newReturn("RÜCK-1"), newReturn("RÜCK-2"))
+}
+
+// W3932: the scan skipped the payments of version 1 unless the member had a later undated payment.
+func TestMisreadIDOfVersion1DoesNotPayAgainAsTheFirstLaterPayment(t *testing.T) {
+	t.Parallel()
+	payer := startScriptedCluster(t, func(c *scriptedCluster) {
+		c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), newTransfer("MÃ„RZ-Ö"))
+	}).startPayer()
+	payer.requireOutcomes("duplicate_id settled", newPaymentOfFile("MÄRZ-Ö", "1"), newPaymentOfFile("MÖRZ-Ö", "1"))
+}
+
+// H3931: each new payment was compared with every early one of its amount, so this batch got 504.
+func TestManyEarlyIDsOfOneAmountDelayNoNewPayment(t *testing.T) {
+	t.Parallel()
+	const savedCount, newCount = 500, 2000
+	cluster := startScriptedCluster(t, func(c *scriptedCluster) {
+		for number := range savedCount {
+			transfer := newTransfer(fmt.Sprintf("Überweisung-2026-%06d", number))
+			transfer.Amount = 1
+			c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), transfer)
+		}
+	})
+	var payments []api.Payment
+	for number := range newCount {
+		payments = append(payments, newPaymentOfFile(fmt.Sprint("Überweisung-", number), "0.01"))
+	}
+	cluster.startPayer().requireOutcomes(strings.TrimSpace(strings.Repeat("settled ", newCount)), payments...)
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
@@ -19,21 +18,39 @@ import (
 // earlyIDIndex holds the IDs that are not ASCII in the outbox's records up to Config.LastEarlySequence.
 type earlyIDIndex struct {
 	start sync.Once
-	// loaded is closed once byAmount is complete. It is set by start.
-	loaded   chan struct{}
-	byAmount map[int64][]string
+	// loaded is closed once byKey is complete. It is set by start.
+	loaded chan struct{}
+	byKey  map[misreadKey][]string
+}
+
+// misreadKey is equal for a transfer and each copy of it that has a garbled ID.
+type misreadKey struct {
+	amount          int64
+	unconvertedText string
+	// creditor is empty for a return, whose original identifies it.
+	creditor string
+}
+
+func newMisreadKey(paymentID string, purpose payment.Purpose, creditor string, amount int64) misreadKey {
+	key := misreadKey{amount: amount, unconvertedText: iso20022.GetUnconvertedText(paymentID)}
+	if purpose != payment.PurposeReturn {
+		key.creditor = payment.NormalizeAccountID(creditor)
+	}
+	return key
 }
 
 // loadEarlyIDs starts the scan for t.earlyIDs unless that has begun, and returns its signal. A failed scan ends the term.
 func (t *Term) loadEarlyIDs() <-chan struct{} {
 	index := &t.earlyIDs
 	index.start.Do(func() {
-		index.loaded, index.byAmount = make(chan struct{}), map[int64][]string{}
+		index.loaded, index.byKey = make(chan struct{}), map[misreadKey][]string{}
 		go t.runTask(func() {
 			var transfer payment.Instruction
 			err := t.config.Outbox.ScanRecordsUpTo(t.lifetime, t.config.LastEarlySequence, func(record *outgoingindex.Record) {
 				if transfer.Interpret(record.GetContent()) == nil && transfer.Kind == payment.KindTransfer && !payment.IsCleanASCII(string(transfer.ID)) {
-					index.byAmount[transfer.Amount] = append(index.byAmount[transfer.Amount], string(transfer.ID))
+					savedID := string(transfer.ID)
+					key := newMisreadKey(savedID, transfer.Purpose, string(transfer.Creditor), transfer.Amount)
+					index.byKey[key] = append(index.byKey[key], savedID)
 				}
 			})
 			if err != nil {
@@ -81,9 +98,9 @@ func (t *Term) refuseMisreadRepeats(ctx context.Context, rows []Row) error {
 		submitted := row.DecodeTransfer()
 		// The command of an earlier release may also have sent a file to a later gateway.
 		var subjects []payment.Subject
-		prefix := iso20022.GetUnconvertedPrefix(submitted.ID)
-		for _, savedID := range slices.Concat(iso20022.ListMisreadSpellings(submitted.ID), t.earlyIDs.byAmount[submitted.Amount]) {
-			if len(savedID) > len(submitted.ID) && strings.HasPrefix(savedID, prefix) {
+		key := newMisreadKey(submitted.ID, submitted.Purpose, submitted.Creditor, submitted.Amount)
+		for _, savedID := range slices.Concat(iso20022.ListMisreadSpellings(submitted.ID), t.earlyIDs.byKey[key]) {
+			if len(savedID) > len(submitted.ID) {
 				subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: savedID})
 			}
 		}

@@ -65,12 +65,25 @@ func (t misreadText) resolveReferences() string {
 
 func isNotASCII(character rune) bool { return character >= utf8.RuneSelf }
 
-// GetUnconvertedPrefix returns the start of paymentID that each misread spelling shares.
-func GetUnconvertedPrefix(paymentID string) string {
-	if end := strings.IndexFunc(paymentID, isNotASCII); end >= 0 {
-		return paymentID[:end]
+// getASCIIPrefix returns text up to its first character that is not ASCII.
+func getASCIIPrefix(text string) string {
+	if end := strings.IndexFunc(text, isNotASCII); end >= 0 {
+		return text[:end]
 	}
-	return paymentID
+	return text
+}
+
+// GetUnconvertedText returns the characters of paymentID that each misread spelling shares: its ASCII prefix, and the later digits and
+// punctuation. A conversion may take any other character as the second byte of its predecessor.
+func GetUnconvertedText(paymentID string) string {
+	const minTrailingByte = 0x40
+	prefix := getASCIIPrefix(paymentID)
+	return prefix + strings.Map(func(character rune) rune {
+		if character >= minTrailingByte {
+			return -1
+		}
+		return character
+	}, paymentID[len(prefix):])
 }
 
 // hasConvertedCharacter reports whether savedID equals paymentID up to a character of which it has a conversion.
@@ -101,7 +114,7 @@ func startsWithConversion(text string, character rune) bool {
 			if strings.HasPrefix(reverted, string(character)) {
 				return true
 			}
-			if GetUnconvertedPrefix(reverted) == "" && !slices.Contains(texts, reverted) {
+			if getASCIIPrefix(reverted) == "" && !slices.Contains(texts, reverted) {
 				texts = append(texts, reverted)
 			}
 		}

@@ -24,7 +24,7 @@ func TestCorrectIDIsNoMisreadSpellingOfAnother(t *testing.T) {
 
 func TestEachMisreadSpellingHasAConvertedCharacter(t *testing.T) {
 	random, encodings := rand.New(rand.NewPCG(1, 2)), listDeclarableEncodings()
-	alphabet := []rune("aZ1-ÄÖÜßéÁÃłčАрендсяΜισθ€工资十月株式会社한글אב")
+	alphabet := []rune("aZ1-/ ?@_ÄÖÜßéÁÃłčАрендсяΜισθ€工资十月株式会社한글אב")
 	for range 20_000 {
 		var paymentID string
 		var text misreadText
@@ -41,6 +41,9 @@ func TestEachMisreadSpellingHasAConvertedCharacter(t *testing.T) {
 			text.markup, _ = encodings[random.IntN(len(encodings))].NewDecoder().String(text.markup) // It replaces invalid input.
 		}
 		savedID := text.resolveReferences()
+		if actual, expected := GetUnconvertedText(savedID), GetUnconvertedText(paymentID); actual != expected {
+			t.Errorf("GetUnconvertedText(%q) is %q, expected %q as for %q", savedID, actual, expected, paymentID)
+		}
 		if savedID != paymentID && payment.ValidatePaymentID(savedID) == nil && !hasConvertedCharacter(paymentID, savedID) {
 			t.Errorf("hasConvertedCharacter(%q, %q) is false, expected true", paymentID, savedID)
 		}

@@ -1,0 +1,9 @@
+# H3931: the search for misread IDs stopped payments with non-ASCII IDs (fixed)
+
+- **Found by** an independent test of the clients, on real processes. No release has it.
+- **Symptom.** v0.3.0 had paid 20,000 IDs such as `Überweisung-2026-000001`, all of one amount. After the upgrade, each new pacs.008 payment of that amount with a shorter
+  non-ASCII ID took 0.8 s, and a file of 100 got 504 at every attempt. v0.5.0 paid that file in 0.2 s.
+- **Cause.** The fix of [W251](w251-misread-id-with-character-references.md) kept the early IDs by amount alone. Each new payment read all of them from the outbox, and tried the encodings on each.
+- **Fix.** The key also has the creditor, and the characters that no conversion changes: the ASCII prefix, the digits and most punctuation.
+- **What remains.** Early IDs to one creditor, of one amount, that differ only in letters after a non-ASCII character still cost about 40 µs each.
+- **Tests.** `TestManyEarlyIDsOfOneAmountDelayNoNewPayment`, and `TestEachMisreadSpellingHasAConvertedCharacter`, which checks that conversions keep the key.
