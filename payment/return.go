@@ -46,7 +46,10 @@ func (r *Return) NewTransfer(original *SettledPayment) Transfer {
 // stays hidden as the debtor, because an account on the ledger with that IBAN may not be the one that was credited.
 func (r *Return) GetBankCodeAccounts(original *SettledPayment) BankCodeAccounts {
 	isCreditorBankCode := original.BankCodes.Creditor || original.HasHiddenCreditor
-	return BankCodeAccounts{Debtor: r.Debtor == "" && isCreditorBankCode, Creditor: original.BankCodes.Debtor}
+	return BankCodeAccounts{
+		Debtor: r.Debtor == "" && isCreditorBankCode, Creditor: original.BankCodes.Debtor,
+		HasOtherDebtor: r.Debtor != "" && !MayBeSameAccount(original.Transfer.Creditor, r.Debtor),
+	}
 }
 
 // NewVersion2Transfer is NewTransfer for protocol version 2, whose ledger enforces the time limit only if the

@@ -38,6 +38,10 @@ func (p *SettledPayment) OpenEnvelope(opener Opener) error {
 		return err
 	}
 	p.HasHiddenCreditor = instruction.Envelope.HidesCreditor
+	if instruction.SelectsCurrentMapping() {
+		instruction.HasCreditorMember = true
+		instruction.CreditorMember = p.Transfer.Original.Member
+	}
 	if err := opener.OpenEnvelope(data, &instruction); err != nil {
 		return err
 	}
@@ -55,6 +59,12 @@ func IsPlaceholderOf(id, account string) bool {
 		bankCode = GetBankCode(account)
 	}
 	return IsValidBankCode(bankCode) && (id == bankCode || id == newPlaceholderIBAN(bankCode))
+}
+
+// MayBeSameAccount accepts a bank code for recorded, which is what remains of an IBAN in an envelope that cannot be opened.
+func MayBeSameAccount(recorded, submitted string) bool {
+	submitted = NormalizeAccountID(submitted)
+	return NormalizeAccountID(recorded) == submitted || IsPlaceholderOf(recorded, submitted)
 }
 
 // Selector names a payment that a member received, by its position or by any of its identifiers. Every field

@@ -58,6 +58,23 @@ func cutBankCode(data []byte) (code []byte, size int) {
 // BankCodeAccounts marks each account of a transfer that stands for the settlement account of a bank code, and is no account's ID.
 type BankCodeAccounts struct {
 	Debtor, Creditor bool
+	// HasOtherDebtor marks a return whose debtor has not received its original.
+	HasOtherDebtor bool
+}
+
+// CurrentMappingVersion is the protocol version from which the ledger reads the result of SelectCurrentMapping.
+const CurrentMappingVersion = 6
+
+// SelectCurrentMapping makes a return with a hidden debtor debit the current settlement account of that bank code, in place of the one
+// that received its original. Such a return names no member, and Original.Member must own its creditor.
+func (fields *Fields) SelectCurrentMapping() {
+	fields.HasCreditorMember = false
+	fields.CreditorMember = 0
+}
+
+// SelectsCurrentMapping reports whether the decoded instruction has the form of SelectCurrentMapping.
+func (fields *Fields) SelectsCurrentMapping() bool {
+	return fields.Purpose == PurposeReturn && fields.Envelope.HidesDebtor && !fields.HasCreditorMember
 }
 
 // HideAccounts makes AppendEnvelopeHeader write the bank code in place of each selected account, and AppendPlaintext write

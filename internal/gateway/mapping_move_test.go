@@ -7,7 +7,6 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -88,15 +87,26 @@ func TestReturnDebitsTheAccountThatReceivedAPaymentToAHiddenSettlementIBAN(t *te
 	}
 }
 
+// M3764
 func TestReturnFromANamedCustomerDebitsTheCurrentSettlementAccount(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	bank, payer := cluster.startBankWithSettlementIBAN(germanIBAN), cluster.startPayer()
-	payer.requireSettled(api.Payment{ID: "funds", Debtor: getAccountID(0), Creditor: germanIBAN, Amount: "5"})
+	customer, other := payment.NewIBAN("DE", "370400440000000001"), payment.NewIBAN("DE", "370400440000000002")
+	payer.requireSettled(api.Payment{ID: "funds", Debtor: getAccountID(0), Creditor: customer, Amount: "5"})
 	payer.requireSettled(newPayment("original", "1"))
 	bank.setSettlementAccount(germanBankCode, getAccountID(1))
-	returned := newReturn("r", "1", api.Original{ID: "original"})
-	returned.Debtor = payment.NewIBAN("DE", "370400440000000001")
-	bank.requireOutcomes("settled", returned)
-	formerBalance := bank.getBalance(germanIBAN)
-	knownbug.ExpectFailure(t, "M3764", func(t testing.TB) { require.Equal(t, formerBalance, "5.00") })
+	returnFrom := func(returnID, originalID, debtor, expectedFormerBalance string) {
+		t.Helper()
+		returned := newReturn(returnID, "1", api.Original{ID: originalID})
+		returned.Debtor = debtor
+		bank.requireOutcomes("settled", returned)
+		bank.requireOutcomes("repeated", returned)
+		require.Equal(t, bank.getBalance(germanIBAN), expectedFormerBalance)
+	}
+	returnFrom("other-account", "original", customer, "5.00")
+	returnFrom("other-customer", "funds", other, "5.00")
+	// The account that received a payment still pays the return of the customer who received it.
+	returnFrom("same-customer", "funds", customer, "4.00")
+	require.Equal(t, callEndpoint[api.StreamPage](payer, http.MethodGet, "/v1/stream/page?incoming=true", nil, http.StatusOK).Payments[0].Debtor, customer)
+	require.Equal(t, payer.listReturnWarnings(), "other-account: other-customer: same-customer:")
 }

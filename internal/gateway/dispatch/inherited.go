@@ -111,14 +111,8 @@ func (r *Row) resemblesRecord(record *outgoingindex.Record) bool {
 	case submitted.Purpose == payment.PurposeReturn:
 		return submitted.Original.Sequence == recorded.Original.Sequence && submitted.Original.Index == recorded.Original.Index
 	}
-	return mayBeSameAccount(recorded.Debtor, submitted.Debtor) &&
-		(mayBeSameAccount(recorded.Creditor, submitted.Creditor) || recorded.Amount == submitted.Amount)
-}
-
-// mayBeSameAccount accepts a bank code for recorded, which is what remains of an IBAN in an envelope that cannot be opened.
-func mayBeSameAccount(recorded, submitted string) bool {
-	submitted = payment.NormalizeAccountID(submitted)
-	return payment.NormalizeAccountID(recorded) == submitted || payment.IsPlaceholderOf(recorded, submitted)
+	return payment.MayBeSameAccount(recorded.Debtor, submitted.Debtor) &&
+		(payment.MayBeSameAccount(recorded.Creditor, submitted.Creditor) || recorded.Amount == submitted.Amount)
 }
 
 // applyInherited makes row.inherited the holder, unless the member's own holder is at least as good a match.

@@ -121,7 +121,7 @@ func (t *Term) refuseMisreadRepeats(ctx context.Context, rows []Row) error {
 // accounts and date.
 func isMisreadCopy(recorded, submitted *payment.Transfer) bool {
 	// A payment of protocol version 1 has no date.
-	isSame := mayBeSameAccount(recorded.Debtor, submitted.Debtor) && mayBeSameAccount(recorded.Creditor, submitted.Creditor) &&
+	isSame := payment.MayBeSameAccount(recorded.Debtor, submitted.Debtor) && payment.MayBeSameAccount(recorded.Creditor, submitted.Creditor) &&
 		(recorded.Date == 0 || recorded.Date == submitted.Date)
 	if submitted.Purpose == payment.PurposeReturn {
 		isSame = recorded.Original.Sequence == submitted.Original.Sequence && recorded.Original.Index == submitted.Original.Index

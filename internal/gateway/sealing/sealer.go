@@ -179,6 +179,8 @@ type sealingRun struct {
 	instruction     *payment.Instruction
 	creditorCode    payment.BankCodeOwner
 	hasCreditorCode bool
+	// needsCurrentMapping means that instruction is a return from a customer who has not received its original.
+	needsCurrentMapping bool
 }
 
 // sealForKnownOwners returns the elements of transfers that it has not replaced, in the same memory.
@@ -239,6 +241,7 @@ func (r *sealingRun) decodeTransfer(encoded *Transfer) {
 		hidesCreditor = hidesCreditor || r.creditorCode.IsMapped
 	}
 	transfer.HideAccounts(hidesDebtor, hidesCreditor)
+	r.needsCurrentMapping = hidesDebtor && encoded.BankCodes.HasOtherDebtor && r.config.Ledger.GetEpochs().Latest().Version >= payment.CurrentMappingVersion
 }
 
 // findRecipient returns the owner of the decoded transfer's creditor, or payment.NoMember if only the payer reads its envelope.
@@ -270,6 +273,9 @@ func (r *sealingRun) encodeTransfer(recipient int) (_ []byte, err error) {
 	isMisnamed := r.instruction.HasCreditorMember && r.instruction.CreditorMember != recipient && r.instruction.Purpose != payment.PurposeReturn
 	if recipient == payment.NoMember || r.table.isFormerMember(recipient) || isMisnamed {
 		recipient = int(r.config.Member)
+	}
+	if r.needsCurrentMapping {
+		r.instruction.SelectCurrentMapping()
 	}
 	start := len(r.buffer)
 	if r.instruction.NeedsEnvelope() {

@@ -11,7 +11,7 @@ import (
 // newCustomerReturn returns all that member 0 has paid to customerIBAN in the latest block.
 func (h *harness) newCustomerReturn() payment.Transfer {
 	original := payment.Original{Sequence: h.block.Sequence, Index: 5, ID: "p", Amount: 10}
-	return payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), Original: original}
+	return payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), HasCreditorMember: true, Original: original}
 }
 
 func TestReturnFollowsAMoveOfVersion5(t *testing.T) {

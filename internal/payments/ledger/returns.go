@@ -16,10 +16,18 @@ func (s *state) admitReturn(block *application.Context, transfer *payment.Instru
 	if day := s.findDay(transfer.GetOriginalSequence(), block.Sequence).Partition; day != 0 && day < s.calendar.Cutoff {
 		return payment.ReasonExpiredDate
 	}
-	if members := s.directory.members; transfer.HasCreditorMember && transfer.CreditorMember < len(members) {
-		transfer.CreditorMember = int(members[transfer.CreditorMember].Owner)
+	if transfer.HasCreditorMember {
+		transfer.CreditorMember = s.getSuccessor(transfer.CreditorMember)
 	}
 	return payment.ReasonNone
+}
+
+// getSuccessor returns the owner of the accounts of member, or member if that does not exist.
+func (s *state) getSuccessor(member int) int {
+	if member < len(s.directory.members) {
+		return int(s.directory.members[member].Owner)
+	}
+	return member
 }
 
 // listPredecessors returns, for each member that has any, the former members whose accounts it owns, in ascending order.

@@ -84,7 +84,15 @@ func (ledger *Ledger) getAccountOwner(account uint32) int {
 func (ledger *Ledger) resolveWithBankCodes(member int, transfer *payment.Instruction, debtor, creditor *lookup, resolved *resolvedTransfer) {
 	s := ledger.state
 	if transfer.Envelope.HidesDebtor {
-		transfer.Account, _ = ledger.findSettlementAccount(ledger.getDebtorUse(member, transfer), debtor)
+		var use bankCodeUse
+		if transfer.SelectsCurrentMapping() && s.version >= versionCurrentMapping {
+			use = s.bankCodes.getUse(padBankCode(transfer.Account))
+			transfer.HasCreditorMember = true
+			transfer.CreditorMember = s.getSuccessor(transfer.CopyOriginal().Member)
+		} else {
+			use = ledger.getDebtorUse(member, transfer)
+		}
+		transfer.Account, _ = ledger.findSettlementAccount(use, debtor)
 	}
 	if transfer.Envelope.HidesCreditor {
 		var owner int

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -58,7 +59,7 @@ func TestReturnDebitsTheSettlementAccountThatReceivedItsOriginal(t *testing.T) {
 		bank.requireReason(encodeMapping(germanBankCode, accountID), payment.ReasonNone)
 		payer.requireReason(encodeHiddenTransfer(payment.Transfer{Creditor: customerIBAN}, 0, 1), payment.ReasonNone)
 		original := payment.Original{Sequence: h.block.Sequence, Index: 5, ID: "p", Amount: 10}
-		returned := payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), Amount: 5, Original: original}
+		returned := payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), HasCreditorMember: true, Amount: 5, Original: original}
 		returns = append(returns, encodeHiddenTransfer(returned, 1, 0))
 	}
 	h.advanceDays(2)
@@ -76,6 +77,28 @@ func TestReturnDebitsTheSettlementAccountThatReceivedItsOriginal(t *testing.T) {
 	bank.requireReason(requireValue(payment.AppendSetStatus(nil, "first", payment.AccountClosed)), payment.ReasonNone)
 	bank.requireReason(returns[0], payment.ReasonNone)
 	requireBalances(0, 5, 0)
+}
+
+// M3764
+func TestReturnThatNamesNoMemberDebitsTheCurrentAccountAndCreditsOnlyThePayer(t *testing.T) {
+	h, payer, bank := newMappingHarness(t)
+	bank.requireReason(encodeMapping(germanBankCode, "first"), payment.ReasonNone)
+	payer.requireReason(encodeHiddenTransfer(payment.Transfer{Creditor: customerIBAN, Amount: 20}, 0, 1), payment.ReasonNone)
+	returned := h.newCustomerReturn()
+	returned.HasCreditorMember = false
+	misdirected := returned
+	misdirected.Original.Member = 2
+	// The rules of version 5 ignore the original's member.
+	bank.requireReason(encodeHiddenTransfer(misdirected, 1, 0), payment.ReasonNone)
+	h.beginVersion6()
+	bank.requireReason(encodeMapping(germanBankCode, getGeneratedID(1)), payment.ReasonNone)
+	for _, member := range []int{2, math.MaxUint16} {
+		misdirected.Original.Member = member
+		bank.requireReason(encodeHiddenTransfer(misdirected, 1, 0), payment.ReasonWrongCreditorMember)
+	}
+	bank.requireReason(encodeHiddenTransfer(returned, 1, 0), payment.ReasonNone)
+	require.Equal(t, bank.getBalance("first"), 10)
+	require.Equal(t, bank.getBalance(getGeneratedID(1)), payment.GeneratedBalance-10)
 }
 
 func TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited(t *testing.T) {

@@ -56,6 +56,8 @@ const (
 	// versionMappingMoves lets every mapped bank code move, limits the mappings, and debits a return to the
 	// settlement account that received its original.
 	versionMappingMoves = 6
+	// versionCurrentMapping lets a return debit the current settlement account instead.
+	versionCurrentMapping = payment.CurrentMappingVersion
 	// versionAccountDigests adds payment.KindQueryAccountDigests.
 	versionAccountDigests = payment.AccountDigestVersion
 	// versionLatestKeys refuses an envelope for any key of a member with a replica but its latest.

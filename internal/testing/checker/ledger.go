@@ -36,6 +36,8 @@ type sequentialLedger struct {
 
 	// successors holds the member that a motion has given the accounts of each leaver.
 	successors map[int]int
+	// usesCurrentMapping is the result of redirectReturn for the current instruction.
+	usesCurrentMapping bool
 
 	statuses map[int]payment.AccountStatus
 	// statusSequences holds the highest sequence of the status changes of each account, from version 4.

@@ -62,6 +62,13 @@ func (g *acceptanceGenerator) generateTransfer(t *testing.T, member int) []byte 
 		transfer.ExpiresAt = 0
 		transfer.RequiresAcceptance = false
 		transfer.Original = payment.Original{Sequence: g.sequence - g.Uint64N(min(g.sequence, 100)), ID: "original", Amount: transfer.Amount + 1}
+		transfer.Original.Member = g.IntN(acceptanceMemberCount)
+		if transfer.HasCreditorMember = g.IntN(3) > 0; transfer.HasCreditorMember {
+			transfer.CreditorMember = transfer.Original.Member
+		}
+		if transfer.Creditor[0] != 'N' && g.IntN(4) > 0 {
+			transfer.Creditor = string(payment.AppendGeneratedID(nil, transfer.Original.Member))
+		}
 	}
 	encoded, err := payment.AppendTransfer(nil, transfer)
 	var instruction payment.Instruction

@@ -22,7 +22,13 @@ func (l *sequentialLedger) hasExpiredOriginal(call *ledgerCall) bool {
 }
 
 // redirectReturn makes a return that names a former member name the owner of its accounts.
+// From version 6, a return from a bank code that names no member goes to the payer of its original, from the code's current account.
 func (l *sequentialLedger) redirectReturn(call *ledgerCall) {
+	isUnnamed := l.isVersion3Return(call) && l.instruction.Envelope.HidesDebtor && !l.instruction.HasCreditorMember
+	l.usesCurrentMapping = isUnnamed && call.committee.Version >= protocol.Version6
+	if l.usesCurrentMapping {
+		l.instruction.HasCreditorMember, l.instruction.CreditorMember = true, l.instruction.CopyOriginal().Member
+	}
 	if l.isVersion3Return(call) && l.instruction.HasCreditorMember {
 		l.instruction.CreditorMember = l.getOwner(l.instruction.CreditorMember)
 	}

@@ -19,7 +19,7 @@ type mappingMove struct {
 func (l *sequentialLedger) findDebtorSettlementAccount(member int) (ledgerAccount, payment.Reason) {
 	code := string(l.instruction.Account)
 	current, reason := l.findSettlementAccount(l.instruction.Account)
-	if l.instruction.Purpose != payment.PurposeReturn || reason != payment.ReasonNone {
+	if l.instruction.Purpose != payment.PurposeReturn || l.usesCurrentMapping || reason != payment.ReasonNone {
 		return current, reason
 	}
 	original := l.instruction.CopyOriginal()
