@@ -83,6 +83,16 @@ func TestStreamAndStatementOfThePayerMarkEachFalseReturn(t *testing.T) {
 	require.Equal(t, strings.Count(payer.downloadChecked("/v1/stream/page?incoming=true&format=pacs.008"), "return_warning"), 2*7)
 }
 
+func TestLedgerRefusesARepeatedReturn(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payer := cluster.startPayer()
+	position := payer.requireSettled(newPayment("p", "1"))
+	cluster.signReturn(1, "first", 100, position, "p", 0)
+	cluster.signReturn(1, "repeated", 100, position, "p", 0)
+	balance := payer.getBalance(getAccountID(0))
+	knownbug.ExpectFailure(t, "W2007", func(t testing.TB) { require.Equal(t, balance, "10000000.00") })
+}
+
 func TestReturnsOfAGatewayHaveNoWarning(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payer, payee, sent := cluster.startPayer(), cluster.startGateway(1), newPayment("p", "1")
@@ -127,6 +137,31 @@ func TestReturnToAnotherAccountOfThePayerHasAWarning(t *testing.T) {
 	payer, sent := cluster.startPayer(), newPayment("p", "1")
 	sent.Debtor = getAccountID(replicaCount)
 	cluster.signReturn(1, "r", 100, payer.requireSettled(sent), "p", 0)
-	warnings := payer.listReturnWarnings()
-	knownbug.ExpectFailure(t, "W2007", func(t testing.TB) { require.Equal(t, warnings, "r:unknown_original") })
+	require.Equal(t, payer.listReturnWarnings(), "r:unknown_original")
+}
+
+func TestReturnToAnotherCustomerOfThePayerHasAWarning(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	bank, payee := cluster.startBankWithSettlementIBAN(germanIBAN), cluster.startPayer()
+	customer := payment.NewIBAN("DE", "370400440000000001")
+	payee.requireSettled(api.Payment{ID: "funds", Debtor: getAccountID(0), Creditor: germanIBAN, Amount: "5"})
+	position := bank.requireSettled(api.Payment{ID: "p", Debtor: customer, Creditor: getAccountID(0), Amount: "5"})
+	payee.requireOutcomes("settled", newReturn("gateway", "1", api.Original{ID: "p"}))
+	payee.stop()
+	// A payee that cannot read the IBAN signs the bank code or, in v0.5.0, an IBAN of zeros.
+	for _, creditor := range []string{germanBankCode, payment.NewIBAN("DE", "370400440000000000"), payment.NewIBAN("DE", "370400440000000002")} {
+		encoded, err := payment.AppendTransfer(nil, payment.Transfer{
+			Purpose: payment.PurposeReturn, ID: creditor[len(creditor)-2:], Debtor: getAccountID(0), Creditor: creditor, Amount: 1, HasCreditorMember: true, CreditorMember: 1,
+			InstructionID: "digest",
+			Original:      payment.Original{Sequence: uint64(position.Sequence), Index: position.Index, Member: 1, ID: "p", Amount: 500},
+		})
+		require.NoError(t, err)
+		var hidden payment.Instruction
+		require.NoError(t, hidden.Decode(encoded))
+		hidden.HideAccounts(false, true)
+		sealed, err := payee.gateway.keyring.AppendSealed(nil, &hidden.Fields, 1)
+		require.NoError(t, err)
+		cluster.executeEncodedAsEarlierGateway(0, sealed)
+	}
+	require.Equal(t, bank.listReturnWarnings(), "funds: gateway: 44: 00: 02:unknown_original")
 }

@@ -31,7 +31,24 @@ It finds those by one scan of the member's incoming payments since the original,
 **Cost.** At most one read of the statement index or of history for each received return ([H3823](h3823-scattered-returns-slow-a-stream.md)), and that scan. A check takes at most a second. Checks may use 3 s at once, and then a fifth of a stream's time and 2 ms for each return.
 A busy member's returns are therefore `unchecked` for a while after a restart. The log holds a million returns, and 4,096 for one original. A CSV statement has one more column.
 
-**What remains.** A return of a former member's payment is always `unchecked`. Exports, offline statements and gateways of v0.5.0 give no warning. The accounts of a return are not compared with its original's, because a bank code may
-stand for an IBAN in either (`TestReturnToAnotherAccountOfThePayerHasAWarning` is expected to fail).
-
 **Tests.** `internal/gateway/false_return_test.go`, whose first case was expected to fail.
+
+## Accounts and offline statements
+
+The checker now also requires that a return credits the debtor of its original, and opens either envelope if it hides that IBAN. A bank code, or the IBAN of zeros that v0.5.0 signs, stands for any IBAN under that code,
+because the payee may be unable to read the original. The debtor of a return is free.
+
+An offline statement had an empty `return_warning`, which means verified. Its audit now keeps the member's latest 262,144 to 524,288 payments of the window, and gives them to the same checker. An older original is `unchecked`.
+Marking every return as `unchecked` was rejected, because the offline statement would then differ from the online one for correct returns too. Spooling the whole window would take eight times the temporary space.
+
+**Cost.** The audit decodes the blocks of the window besides those of the day, and holds those payments in memory.
+
+**Tests.** `TestReturnToAnotherAccountOfThePayerHasAWarning`, which was expected to fail, `TestReturnToAnotherCustomerOfThePayerHasAWarning` and `TestOfflineStatementMarksEachFalseReturn`.
+
+## What remains
+
+A return of a former member's payment is always `unchecked`. Gateways of v0.5.0 give no warning. An export has no column for one, and lists the returns between all members, whose hidden accounts the reader cannot compare.
+
+No rule of the ledger can refuse a false return within a bounded state. After any set of payments in the window, exactly their returns must pass, so the state must tell each such set from every other, and grows with the payments:
+a window of 7 days at 40,000 a second has 24 billion. A proof in the return, such as a receipt of the original, shows that the original exists but not that no earlier return does, and is an encoding that gateways of v0.5.0 refuse.
+Expected failure: `TestLedgerRefusesARepeatedReturn`.

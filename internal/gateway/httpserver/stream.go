@@ -106,7 +106,7 @@ func (s *Server) serveSelection(ctx context.Context, parameters url.Values, serv
 	}
 	selected := &selection{Server: s, start: start.Position, isReserved: isReserved, readEntries: s.Reader.ReadEntries, existingSequence: head, readHead: s.readHead}
 	selected.checkLiveness = s.checkReplicas
-	selected.returnChecker = s.Statements.NewReturnChecker()
+	selected.returnChecker = s.Statements.NewReturnChecker(s.Keyring)
 	if addsDocuments {
 		selected.documents = s.newDocumentFormatter()
 	}

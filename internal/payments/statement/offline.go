@@ -70,12 +70,18 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 	replica, encoder, decoder := s.Replica, gob.NewEncoder(spool), entryDecoder{member: request.Member}
 	var entries []query.Entry
 	var maxReassigned int64
+	history := newAuditedHistory(s.Ledger, request.Member)
 	replica.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) (err error) {
-		if !s.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), request.Date) {
+		isOfDay := s.Ledger.IsBlockOfDay(uint64(block.Block.Sequence), request.Date)
+		if !isOfDay && !history.isWithinWindow(block.Block.Sequence, request.Date) {
 			return nil
 		}
-		maxReassigned = max(maxReassigned, s.Ledger.GetDay(request.Date).GetMember(int(request.Member)).Reassigned)
 		entries, err = query.AppendBlockEntries(entries[:0], block, results)
+		history.addBlock(block.Block.Sequence, entries, isOfDay)
+		if !isOfDay {
+			return err
+		}
+		maxReassigned = max(maxReassigned, s.Ledger.GetDay(request.Date).GetMember(int(request.Member)).Reassigned)
 		for index := 0; index < len(entries) && err == nil; index++ {
 			if decoder.decodeEntry(&entries[index]) {
 				err = encoder.Encode(&entries[index])
@@ -95,6 +101,7 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 		return nil, err
 	}
 	described := newSummary(request, day)
+	described.returnChecker = newReturnChecker(history, request.Member, request.Opener)
 	described.splitReassignment(maxReassigned)
 	if !day.IsClosed {
 		answer, queryError := s.Ledger.Query(application.Context{Member: int(request.Member)}, payment.AppendReadDay(nil, payment.CurrentDay))

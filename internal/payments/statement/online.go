@@ -41,7 +41,7 @@ func (s *Source) WriteStatement(ctx context.Context, output io.Writer, request R
 	if err != nil {
 		return err
 	}
-	described.returnChecker = s.NewReturnChecker()
+	described.returnChecker = s.NewReturnChecker(request.Opener)
 	return described.writeStatement(ctx, output, func(ctx context.Context, emit func([]query.Entry, protocol.Sequence) error) error {
 		return s.scanBookings(ctx, described.next.Sequence, described.getLastSequence(), emit)
 	})

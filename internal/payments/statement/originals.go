@@ -15,9 +15,26 @@ type sentPayment struct {
 	id     string
 	payee  int
 	amount int64
+	// debtor is a bank code if sealed is set, which is then the instruction.
+	debtor string
+	sealed []byte
 }
 
-// originalReader reads the payments that received returns name. The sender of the returns chooses their order, so
+// isSentPayment reports whether the entry that decodeEntry has just selected is a payment of the member.
+func (d *entryDecoder) isSentPayment() bool {
+	return d.instruction.Purpose == payment.PurposePayment && d.debtorMember == int(d.member)
+}
+
+// copySentPayment returns entry, which satisfies isSentPayment.
+func (d *entryDecoder) copySentPayment(entry *query.Entry) *sentPayment {
+	sent := &sentPayment{id: string(d.instruction.ID), payee: d.creditorMember, amount: d.instruction.Amount, debtor: string(d.instruction.Account)}
+	if d.instruction.Envelope.HidesDebtor {
+		sent.sealed = slices.Clone(entry.Instruction)
+	}
+	return sent
+}
+
+// originalReader is the returnHistory of a Source. It reads the payments that received returns name. The sender of the returns chooses their order, so
 // each read of a frame or block serves all the returns of the current page that name a position in it.
 type originalReader struct {
 	reader  *PaymentReader
@@ -34,8 +51,8 @@ type originalReader struct {
 	byPosition map[payment.Position]*sentPayment
 }
 
-func (s *Source) newOriginalReader() originalReader {
-	return originalReader{reader: s.NewUnstoredPaymentReader(), decoder: entryDecoder{member: s.Index.member}, byPosition: map[payment.Position]*sentPayment{}}
+func (s *Source) newOriginalReader() *originalReader {
+	return &originalReader{reader: s.NewUnstoredPaymentReader(), decoder: entryDecoder{member: s.Index.member}, byPosition: map[payment.Position]*sentPayment{}}
 }
 
 // setPage decodes nothing, because most pages have no return.
@@ -108,9 +125,21 @@ func (r *originalReader) loadBlocks(ctx context.Context, sequence protocol.Seque
 func (r *originalReader) decodeOriginal(position payment.Position) *sentPayment {
 	for _, entries := range r.entryLists {
 		index, exists := slices.BinarySearchFunc(entries, position, func(entry query.Entry, position payment.Position) int { return getPosition(&entry).Compare(position) })
-		if exists && r.decoder.decodeEntry(new(entries[index])) && r.decoder.instruction.Purpose == payment.PurposePayment && r.decoder.debtorMember == int(r.decoder.member) {
-			return &sentPayment{id: string(r.decoder.instruction.ID), payee: r.decoder.creditorMember, amount: r.decoder.instruction.Amount}
+		if !exists {
+			continue
+		}
+		if entry := entries[index]; r.decoder.decodeEntry(&entry) && r.decoder.isSentPayment() {
+			return r.decoder.copySentPayment(&entry)
 		}
 	}
 	return nil
+}
+
+func (r *originalReader) listReturns(ctx context.Context, original, last payment.Position) ([]receivedReturn, error) {
+	return r.reader.listReturns(ctx, original, last)
+}
+
+func (r *originalReader) queryBankCodes(ctx context.Context, sequence protocol.Sequence) ([]byte, error) {
+	r.reader.Reader.RaiseMinimumSequence(sequence)
+	return r.reader.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryBankCodes(nil, 0))
 }

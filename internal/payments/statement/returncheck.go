@@ -26,32 +26,43 @@ const (
 	minCheckBudget = 100 * time.Millisecond
 )
 
+// returnHistory holds the member's payments and the returns that it has received. An error makes a return unchecked.
+type returnHistory interface {
+	// setPage takes the argument of ReturnChecker.SetPage.
+	setPage(entries []query.Entry)
+	// readOriginal returns the settled payment of the member at position, or nil if there is none.
+	readOriginal(ctx context.Context, position payment.Position) (*sentPayment, error)
+	// listReturns returns the received returns that name original, up to and including the one at last.
+	listReturns(ctx context.Context, original, last payment.Position) ([]receivedReturn, error)
+	// queryBankCodes returns the response to payment.AppendQueryBankCodes, as of block sequence or a later one.
+	queryBankCodes(ctx context.Context, sequence protocol.Sequence) ([]byte, error)
+}
+
 // ReturnChecker checks the returns of one stream or statement. It is for one goroutine.
 type ReturnChecker struct {
-	source  *Source
+	history returnHistory
+	opener  payment.Opener
 	decoder entryDecoder
 	// budget is the time that checks may take, as of budgetTime.
 	budget     time.Duration
 	budgetTime time.Time
 
-	originals originalReader
 	// formerMembers reflects at least the blocks up to formerMembersSequence.
 	formerMembers         []payment.FormerMember
 	formerMembersSequence protocol.Sequence
 }
 
-// NewReturnChecker returns a checker for the member of the index.
-func (s *Source) NewReturnChecker() *ReturnChecker {
-	return &ReturnChecker{source: s, decoder: entryDecoder{member: s.Index.member}, originals: s.newOriginalReader(), budget: maxCheckBudget, budgetTime: time.Now()}
+// NewReturnChecker returns a checker for the member of the index, whose keys opener holds.
+func (s *Source) NewReturnChecker(opener payment.Opener) *ReturnChecker {
+	return newReturnChecker(s.newOriginalReader(), s.Index.member, opener)
+}
+
+func newReturnChecker(history returnHistory, member protocol.MemberID, opener payment.Opener) *ReturnChecker {
+	return &ReturnChecker{history: history, opener: opener, decoder: entryDecoder{member: member}, budget: maxCheckBudget, budgetTime: time.Now()}
 }
 
 // SetPage announces the entries that CheckEntry receives next, so that their returns share reads. It changes no verdict.
-// It does nothing if c is nil, as in an offline statement.
-func (c *ReturnChecker) SetPage(entries []query.Entry) {
-	if c != nil {
-		c.originals.setPage(entries)
-	}
-}
+func (c *ReturnChecker) SetPage(entries []query.Entry) { c.history.setPage(entries) }
 
 func getPosition(entry *query.Entry) payment.Position {
 	return payment.Position{Sequence: uint64(entry.Sequence), Index: entry.Index}
@@ -101,15 +112,18 @@ func (c *ReturnChecker) checkReturn(ctx context.Context, returned *query.Entry, 
 		}
 		return api.ReturnUnknownOriginal, nil
 	}
-	original, err := c.originals.readOriginal(ctx, position)
+	original, err := c.history.readOriginal(ctx, position)
 	if original == nil || original.id != link.ID {
+		return api.ReturnUnknownOriginal, err
+	}
+	if isDebtor, err := c.creditsDebtor(returned, original); !isDebtor {
 		return api.ReturnUnknownOriginal, err
 	}
 	payee, remaining := original.payee, original.amount
 	if isPayee, err := c.haveSameOwner(ctx, int(returned.Member), payee, returned.Sequence); !isPayee {
 		return api.ReturnUnknownOriginal, err
 	}
-	received, err := c.source.listReturns(ctx, position, getPosition(returned))
+	received, err := c.history.listReturns(ctx, position, getPosition(returned))
 	for _, current := range received {
 		// A third member's return leaves the payee's limit as it is.
 		if isPayee, err := c.haveSameOwner(ctx, int(current.sender), payee, returned.Sequence); err != nil {
@@ -124,14 +138,33 @@ func (c *ReturnChecker) checkReturn(ctx context.Context, returned *query.Entry, 
 	return "", err
 }
 
+// creditsDebtor reports whether returned, which c.decoder holds, goes to the account that paid original. A bank code stands for any
+// IBAN under it, because either member may be unable to open an envelope.
+func (c *ReturnChecker) creditsDebtor(returned *query.Entry, original *sentPayment) (bool, error) {
+	if c.decoder.instruction.Envelope.HidesCreditor {
+		if err := c.opener.OpenEnvelope(returned.Instruction, &c.decoder.instruction); err != nil {
+			return false, err
+		}
+	}
+	creditor, debtor := string(c.decoder.instruction.Creditor), original.debtor
+	if original.sealed != nil {
+		sent := &c.decoder.instruction
+		_ = sent.Decode(original.sealed) // decodeOriginal has decoded it.
+		if err := c.opener.OpenEnvelope(original.sealed, sent); err != nil {
+			return false, err
+		}
+		debtor = string(sent.Account)
+	}
+	return payment.MayBeSameAccount(creditor, debtor) || payment.MayBeSameAccount(debtor, creditor), nil
+}
+
 // haveSameOwner reports whether one member owns the accounts of both, in block sequence or a later one.
 func (c *ReturnChecker) haveSameOwner(ctx context.Context, first, second int, sequence protocol.Sequence) (bool, error) {
 	if first == second {
 		return true, nil
 	}
 	if sequence > c.formerMembersSequence {
-		c.source.Reader.RaiseMinimumSequence(sequence)
-		response, err := c.source.Reader.QueryAgreedAnswer(ctx, payment.AppendQueryBankCodes(nil, 0))
+		response, err := c.history.queryBankCodes(ctx, sequence)
 		if err != nil {
 			return false, err
 		}

@@ -90,13 +90,18 @@ func (s *Source) listReturns(ctx context.Context, original, last payment.Positio
 			}
 			continue
 		}
-		index := slices.IndexFunc(listed, func(received receivedReturn) bool { return received.position == last })
-		if index < 0 {
-			return nil, errReturnsUnlisted
-		}
-		return listed[:index+1], nil
+		return cutReturns(listed, last)
 	}
 	return nil, context.Cause(ctx)
+}
+
+// cutReturns returns listed up to and including the return at last.
+func cutReturns(listed []receivedReturn, last payment.Position) ([]receivedReturn, error) {
+	index := slices.IndexFunc(listed, func(received receivedReturn) bool { return received.position == last })
+	if index < 0 {
+		return nil, errReturnsUnlisted
+	}
+	return listed[:index+1], nil
 }
 
 func (s *Source) scanReturns(ctx context.Context, blocks blockRange) error {

@@ -63,8 +63,7 @@ type summary struct {
 	remainder
 	// openingBalance and reassignedCredit are unknown in a resumed statement, which does not need them.
 	openingBalance, reassignedCredit int64
-	// returnChecker is nil in an offline statement.
-	returnChecker *ReturnChecker
+	returnChecker                    *ReturnChecker
 }
 
 // newSummary returns the summary of a closed day. That of the open day lacks its end and its closing balance.
@@ -176,7 +175,7 @@ func (s *summary) listChunks(ctx context.Context, listEntries entryLister, emit 
 				return fmt.Errorf("the entry at sequence %d, index %d books nothing for member %d", entry.Sequence, entry.Index, s.Member)
 			}
 			rest.next, rest.balance = position.GetNext(), rest.balance+decoder.getBalanceChange()
-			if s.returnChecker != nil && decoder.isReceivedReturn() {
+			if decoder.isReceivedReturn() {
 				current.returnWarnings[len(current.entries)] = s.returnChecker.CheckEntry(ctx, *entry)
 			}
 			if current.entries = append(current.entries, *entry); len(current.entries) == chunkEntryCount {
