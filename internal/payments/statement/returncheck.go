@@ -62,7 +62,12 @@ func newReturnChecker(history returnHistory, member protocol.MemberID, opener pa
 }
 
 // SetPage announces the entries that CheckEntry receives next, so that their returns share reads. It changes no verdict.
-func (c *ReturnChecker) SetPage(entries []query.Entry) { c.history.setPage(entries) }
+// It does nothing if c is nil.
+func (c *ReturnChecker) SetPage(entries []query.Entry) {
+	if c != nil {
+		c.history.setPage(entries)
+	}
+}
 
 func getPosition(entry *query.Entry) payment.Position {
 	return payment.Position{Sequence: uint64(entry.Sequence), Index: entry.Index}
