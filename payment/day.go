@@ -215,7 +215,10 @@ func DecodeDay(data []byte) (*Day, error) {
 		FlowsDigest: [sha256.Size]byte(data), Date: date, IsClosed: flags&dayIsClosed != 0,
 		FirstSequence: takeVarint(), LastSequence: takeVarint(), CloseTime: int64(takeVarint()),
 	}
-	for count := takeVarint(); count > 0 && len(rest) > 0; count-- {
+	const minMemberDaySize = 9
+	memberCount := takeVarint()
+	day.Members = slices.Grow(day.Members, int(min(memberCount, uint64(len(rest)/minMemberDaySize))))
+	for ; memberCount > 0 && len(rest) > 0; memberCount-- {
 		day.Members = append(day.Members, MemberDay{int64(takeVarint()), int64(takeVarint()), int64(takeVarint()), takeTurnover(), takeTurnover()})
 	}
 	for flags&dayHasMemberNumbers != 0 && len(day.MemberNumbers) < len(day.Members) {
@@ -232,7 +235,7 @@ func DecodeDay(data []byte) (*Day, error) {
 		day.Flows = append(day.Flows, Flow{int(payer), int(payee), takeTurnover()})
 	}
 	// A truncated or out-of-range field changes the encoding.
-	if !bytes.Equal(AppendDay(nil, day), data) {
+	if !bytes.Equal(AppendDay(make([]byte, 0, len(data)), day), data) {
 		return nil, ErrMalformed
 	}
 	return day, nil

@@ -119,6 +119,14 @@ func (transfer *Transfer) appendPurpose(buffer []byte) []byte {
 	return append(append(buffer, original.ID...), original.ReturnReason...)
 }
 
+// AppendLiquidityContent appends what AppendTransfer does for CopyTransfer of a decoded funding or defunding, without
+// copying or validating it again.
+func (fields *Fields) AppendLiquidityContent(buffer []byte) []byte {
+	normalized := *fields
+	normalized.DebtorSpelling = nil
+	return append(normalized.appendVersion2Fields(append(buffer, purposeTag+byte(fields.Purpose))), fields.Reference...)
+}
+
 func isPurposeTag(tag byte) bool { return tag > purposeTag && tag <= purposeTag+byte(PurposeReturn) }
 
 // decodeAnyPurpose decodes a result of AppendTransfer.

@@ -34,6 +34,34 @@ func TestEveryPurposeHasOneEncoding(t *testing.T) {
 	}
 }
 
+// The ledger's state holds a hash of this content, so it may never differ from the result of AppendTransfer.
+func FuzzLiquidityContentEqualsTheEncodingOfItsTransfer(f *testing.F) {
+	const uetr = "8a562c67-ca16-48ba-b074-65581be6f011"
+	for _, transfer := range []Transfer{
+		{Purpose: PurposeFunding, ID: "f", Creditor: "a", Amount: -5, Reference: "Zürich"},
+		{Purpose: PurposeFunding, ID: uetr, UETR: uetr, Creditor: "GB29NWBK60161331926819", EndToEndID: " e ", Date: 9},
+		{Purpose: PurposeDefunding, ID: "d12", Debtor: "de89 3704 0044 0532 0130 00", Amount: 5, InstructionID: "d12", TransactionID: "t", HasCreditorMember: true},
+	} {
+		encoded, err := AppendTransfer(nil, transfer)
+		require.NoError(f, err)
+		compact, err := appendCompactTransfer(nil, transfer)
+		require.NoError(f, err)
+		for _, data := range [][]byte{encoded, compact} {
+			f.Add(data)
+			f.Add(append([]byte{byte(cancellationTag)}, data...))
+			f.Add(AppendFindLiquidity(nil, data))
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var instruction Instruction
+		if instruction.Decode(data) == nil && instruction.Purpose.IsLiquidity() {
+			expected, err := AppendTransfer(nil, instruction.CopyTransfer())
+			require.NoError(t, err)
+			require.Equal(t, string(instruction.AppendLiquidityContent(nil)), string(expected))
+		}
+	})
+}
+
 func TestDigestOfADayCoversEveryByte(t *testing.T) {
 	day := &Day{
 		Date: 20826, IsClosed: true, FirstSequence: 3, LastSequence: 900, CloseTime: 1 << 60, HasFlows: true,

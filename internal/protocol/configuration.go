@@ -131,50 +131,60 @@ func (g *Configuration) ValidateSuccessor(next *Configuration) error {
 	case voterCount < MinReplicas:
 		return fmt.Errorf("voter count is %d, expected at least %d", voterCount, MinReplicas)
 	}
-	isRepeated := g.newRepeatCheck(next)
+	repeats := g.newRepeatCheck(next)
 	for index, member := range next.Members {
 		id := MemberID(index)
 		isNewObserver := index >= len(g.Members) && member.Role == RoleObserver
 		if member.Role > RoleVoter || next.IsActive(id) && !g.IsActive(id) && !isNewObserver {
 			return fmt.Errorf("member %d has role %d, but a new member starts as an observer and a retired one stays retired", id, member.Role)
 		}
-		if isRepeated(member.ReplicaKey) {
+		if repeats.isRepeated(&member.ReplicaKey) {
 			return fmt.Errorf("replica key of member %d is not unique", id)
 		}
 	}
-	for index, key := range next.ClientKeys {
+	for index := range next.ClientKeys {
+		key := &next.ClientKeys[index]
 		if index < len(g.ClientKeys) {
-			if previous := g.ClientKeys[index]; key.Member != previous.Member || key.PublicKey != previous.PublicKey || previous.IsRetired && !key.IsRetired {
+			if previous := &g.ClientKeys[index]; key.Member != previous.Member || !signing.IsEqualKey(&key.PublicKey, &previous.PublicKey) ||
+				previous.IsRetired && !key.IsRetired {
 				return fmt.Errorf("client key %d changes, but a key can only be retired", index)
 			}
 		}
-		if isRepeated(key.PublicKey) || int(key.Member) >= len(next.Members) || !key.IsRetired && !next.IsActive(key.Member) {
+		if repeats.isRepeated(&key.PublicKey) || int(key.Member) >= len(next.Members) || !key.IsRetired && !next.IsActive(key.Member) {
 			return fmt.Errorf("client key %d is not unique, or its member %d is not active", index, key.Member)
 		}
 	}
 	return next.Validate()
 }
 
-// newRepeatCheck returns a function that reports whether it has been given a key of next before. The keys of g are
-// unique, and execution validates every proposal, so it tracks only the few keys that next adds.
-func (g *Configuration) newRepeatCheck(next *Configuration) func(signing.PublicKey) bool {
-	isSeen, isFirstByte := map[signing.PublicKey]bool{}, new([256]bool)
+// repeatCheck finds a key that occurs twice in a successor. The keys of its predecessor are unique, and execution
+// validates every proposal, so it tracks only the few keys that the successor adds.
+type repeatCheck struct {
+	isSeen      map[signing.PublicKey]bool
+	isFirstByte [256]bool
+}
+
+func (g *Configuration) newRepeatCheck(next *Configuration) *repeatCheck {
+	c := &repeatCheck{isSeen: map[signing.PublicKey]bool{}}
 	for index, member := range next.Members {
 		if index >= len(g.Members) || member.ReplicaKey != g.Members[index].ReplicaKey {
-			isSeen[member.ReplicaKey], isFirstByte[member.ReplicaKey[0]] = false, true
+			c.isSeen[member.ReplicaKey], c.isFirstByte[member.ReplicaKey[0]] = false, true
 		}
 	}
 	for _, key := range next.ClientKeys[len(g.ClientKeys):] {
-		isSeen[key.PublicKey], isFirstByte[key.PublicKey[0]] = false, true
+		c.isSeen[key.PublicKey], c.isFirstByte[key.PublicKey[0]] = false, true
 	}
-	return func(key signing.PublicKey) bool {
-		if !isFirstByte[key[0]] {
-			return false
-		}
-		wasSeen, isNew := isSeen[key]
-		if isNew {
-			isSeen[key] = true
-		}
-		return wasSeen
+	return c
+}
+
+// isRepeated reports whether it has been given key before.
+func (c *repeatCheck) isRepeated(key *signing.PublicKey) bool {
+	if !c.isFirstByte[key[0]] {
+		return false
 	}
+	wasSeen, isNew := c.isSeen[*key]
+	if isNew {
+		c.isSeen[*key] = true
+	}
+	return wasSeen
 }

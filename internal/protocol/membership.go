@@ -14,8 +14,8 @@ type Candidate struct {
 
 // ListClientKeys returns the keys of member that are not retired, in ascending order.
 func (g *Configuration) ListClientKeys(member MemberID) (keys []KeyID) {
-	for id, key := range g.ClientKeys {
-		if key.Member == member && !key.IsRetired {
+	for id := range g.ClientKeys {
+		if key := &g.ClientKeys[id]; key.Member == member && !key.IsRetired {
 			keys = append(keys, KeyID(id))
 		}
 	}

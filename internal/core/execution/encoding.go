@@ -48,6 +48,9 @@ func (s stateEncoding) Code(c *protocol.Codec) {
 	protocol.Uint64(c, &s.instructionCount)
 	c.Fixed(s.resultChain[:])
 	protocol.ListFunc(c, &s.keys, math.MaxUint16+1, func(key *keyState) { key.code(c, s.version) })
+	if c.IsDecoding() {
+		s.recountExcessBytes()
+	}
 	// The encoding ends after the last of these two sections that is not empty.
 	hasOfflineKeys := len(s.governance.GetOfflineKeys()) > 0
 	if s.version >= protocol.Version5 && (len(s.participantKeys.keys) > 0 || hasOfflineKeys || c.HasInput()) {

@@ -37,6 +37,7 @@ func (e *Executor) beginEpoch(committee *protocol.Committee) error {
 			Member: int(key.Member), IsRetired: key.IsRetired, LastSequence: uint64(state.lastExecutedSequence),
 		})
 	}
+	e.state.recountExcessBytes()
 	observer, isObserver := e.application.(application.EpochObserver)
 	if !isObserver {
 		return nil

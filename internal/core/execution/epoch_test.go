@@ -110,3 +110,16 @@ func TestRequestWithAPaddedVarintHasNoHeader(t *testing.T) {
 	requireEqual(t, app.count, uint64(1))
 	requireEqual(t, len(app.request.Header), 0)
 }
+
+func TestRepliesOfARetiredKeyLeaveTheSharedCache(t *testing.T) {
+	f := newVersion1Fixture(t, &counter{})
+	for key := range protocol.KeyID(2) {
+		f.requireExecuted(newOpen(key, 1))
+		for number := uint64(1); f.state.keys[key].getExcessBytes() == 0; number++ {
+			f.requireExecuted(newRequest(key, 1, number, 0, 1000))
+		}
+	}
+	requireEqual(t, f.state.excessBytes, f.state.keys[0].getExcessBytes()+f.state.keys[1].getExcessBytes())
+	f.endEpoch()
+	requireEqual(t, f.state.excessBytes, f.state.keys[1].getExcessBytes())
+}

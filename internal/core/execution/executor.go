@@ -50,6 +50,8 @@ type state struct {
 	keys             []keyState
 	participantKeys  participantKeys
 	governance       governance.State
+	// excessBytes is the sum of getExcessBytes of keys, without the key of the request that is executing.
+	excessBytes int
 }
 
 // New returns an executor for app in the cluster whose first committee is genesis.
@@ -119,7 +121,11 @@ func (e *Executor) executeRequest(request *protocol.Request, converted *applicat
 		reply.Status = protocol.ReplySessionClosed
 		return false
 	}
-	return e.executeInSession(&e.state.keys[request.Key], request, converted, reply)
+	key := &e.state.keys[request.Key]
+	e.state.excessBytes -= key.getExcessBytes()
+	isExecuted := e.executeInSession(key, request, converted, reply)
+	e.state.excessBytes += key.getExcessBytes()
+	return isExecuted
 }
 
 // executeInSession is executeRequest for a key that is in force.

@@ -208,5 +208,13 @@ func TestUnacknowledgedRepliesOfManyKeysAddLittleToTheState(t *testing.T) {
 		}
 		requireEqual(t, cachedBytes <= keyCount*(256<<10)+4<<20, isBounded)
 		requireEqual(t, f.state.keys[0].cachedBytes > MaxCachedBytesPerKey*9/10, true)
+
+		store, excessBytes := newChunkStore(), cachedBytes-keyCount*reservedCacheBytes
+		requireEqual(t, f.state.excessBytes, excessBytes)
+		f.requireSuccess(f.Restore(f.saveState(store), store))
+		requireEqual(t, f.state.excessBytes, excessBytes)
+		excessBytes -= f.state.keys[0].getExcessBytes()
+		f.requireExecuted(newRegistration(protocol.RequestFence, 0, 2, 0))
+		requireEqual(t, f.state.excessBytes, excessBytes)
 	}
 }

@@ -129,15 +129,21 @@ func (k *keyState) completeRequest(s *session, acknowledged uint64, executed out
 	s.nextNumber++
 }
 
-// trimCache drops the oldest replies of key that exceed its limit.
+func (k *keyState) getExcessBytes() int { return max(k.cachedBytes-reservedCacheBytes, 0) }
+
+// recountExcessBytes sets excessBytes from keys.
+func (s *state) recountExcessBytes() {
+	s.excessBytes = 0
+	for index := range s.keys {
+		s.excessBytes += s.keys[index].getExcessBytes()
+	}
+}
+
+// trimCache drops the oldest replies of key that exceed its limit. excessBytes must not include key.
 func (s *state) trimCache(key *keyState) {
 	limit := MaxCachedBytesPerKey
-	if key.cachedBytes > reservedCacheBytes && s.committee.Version >= protocol.Version2 {
-		freeBytes := sharedCacheBytes
-		for index := range s.keys {
-			freeBytes -= max(s.keys[index].cachedBytes-reservedCacheBytes, 0)
-		}
-		limit = min(limit, max(key.cachedBytes+freeBytes, reservedCacheBytes))
+	if s.committee.Version >= protocol.Version2 {
+		limit = min(limit, reservedCacheBytes+max(sharedCacheBytes-s.excessBytes, 0))
 	}
 	if key.cachedBytes > limit {
 		key.dropOldestReplies(limit)

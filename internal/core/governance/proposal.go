@@ -140,11 +140,18 @@ func deriveSuspendedKey(current *protocol.Configuration, member protocol.MemberI
 	key := current.Members[member].ReplicaKey
 	for isUsed := true; isUsed; {
 		key = sha256.Sum256(key[:])
-		isUsed = current.Version >= protocol.Version3 &&
-			(slices.ContainsFunc(current.Members, func(other protocol.Member) bool { return other.ReplicaKey == key }) ||
-				slices.ContainsFunc(current.ClientKeys, func(other protocol.ClientKey) bool { return other.PublicKey == key }))
+		isUsed = current.Version >= protocol.Version3 && containsKey(current, &key)
 	}
 	return key
+}
+
+func containsKey(configuration *protocol.Configuration, key *signing.PublicKey) bool {
+	for index := range configuration.ClientKeys {
+		if signing.IsEqualKey(&configuration.ClientKeys[index].PublicKey, key) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(configuration.Members, func(member protocol.Member) bool { return member.ReplicaKey == *key })
 }
 
 // The patterns use no Unicode table, which could differ between builds.

@@ -33,7 +33,7 @@ func (s *state) encodeDay(member int, date payment.Date, closed *closedDay) (sum
 	day, flows := decodeOwnDay(closed.summary), payment.AppendFlows(nil, nil)
 	day.Date, day.FirstSequence, day.FlowsDigest = date, day.LastSequence+1, sha256.Sum256(flows)
 	carryBalances(day.Members)
-	return day.AppendSummary(nil), flows
+	return day.AppendSummary(make([]byte, 0, len(closed.summary))), flows
 }
 
 func (s *state) encodeOpenDay() []byte {

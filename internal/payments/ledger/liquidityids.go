@@ -73,9 +73,9 @@ type liquidityIndex struct {
 	undatedFilters []undatedFilter
 	// unheldRejections is indexed by member, and bounds the transfers that were rejected before version 4.
 	unheldRejections []evictedLiquidity
-	// offsets maps a key to its latest record, at that offset minus evictedCount.
-	offsets      map[shortHash]int
-	evictedCount int
+	keys             keyChains
+	// lastAgentCount counts the latest records, held or evicted, that have the same agent.
+	lastAgentCount int
 }
 
 func computeShortHash(domain string, data []byte) shortHash {
@@ -84,7 +84,7 @@ func computeShortHash(domain string, data []byte) shortHash {
 }
 
 func newLiquidityRecord(agent int, transfer *payment.Instruction) *liquidityRecord {
-	content, _ := payment.AppendTransfer(make([]byte, 0, 256), transfer.CopyTransfer()) // A decoded transfer is valid.
+	content := transfer.AppendLiquidityContent(make([]byte, 0, 256))
 	id := computeShortHash(idHashDomain, transfer.ID)
 	record := &liquidityRecord{Keys: [...]shortHash{id, id}, Content: computeShortHash("", content), Agent: uint16(agent), Date: transfer.Date}
 	if len(transfer.UETR) > 0 {
@@ -116,11 +116,12 @@ func (r *liquidityRecord) getOutcome() payment.FirstOutcome {
 
 // findRecord returns the record of another agent that holds an identifier of candidate, or nil.
 func (x *liquidityIndex) findRecord(candidate *liquidityRecord, cutoff payment.Date) *liquidityRecord {
+	if len(x.records) == 0 || x.lastAgentCount >= len(x.records) && x.records[0].Agent == candidate.Agent {
+		return nil
+	}
 	for _, key := range candidate.Keys {
-		if offset, isHeld := x.offsets[key]; isHeld {
-			if held := &x.records[offset-x.evictedCount]; held.Agent != candidate.Agent && !held.isExpired(cutoff) {
-				return held
-			}
+		if held := x.keys.findLatestRecord(x.records, &key); held != nil && held.Agent != candidate.Agent && !held.isExpired(cutoff) {
+			return held
 		}
 	}
 	return nil
@@ -140,11 +141,12 @@ func (x *liquidityIndex) mayBeEvicted(candidate *liquidityRecord, cutoff payment
 }
 
 func (x *liquidityIndex) addRecord(record *liquidityRecord) {
-	if x.offsets == nil {
-		x.offsets = make(map[shortHash]int)
+	if count := len(x.records); count == 0 || x.records[count-1].Agent != record.Agent {
+		x.lastAgentCount = 0
 	}
+	x.lastAgentCount++
 	for _, key := range record.Keys {
-		x.offsets[key] = x.evictedCount + len(x.records)
+		x.keys.addKey(&key)
 	}
 	x.records, x.encoded = append(x.records, *record), record.appendEncoding(x.encoded)
 }
@@ -158,16 +160,12 @@ func (x *liquidityIndex) evictRecords(c *calendar, usesFilters bool) {
 		if !oldest.isExpired(cutoff) && len(x.records) <= MaxLiquidityRecords {
 			return
 		}
-		for _, key := range oldest.Keys {
-			if x.offsets[key] == x.evictedCount {
-				delete(x.offsets, key)
-			}
-		}
+		x.keys.evictKeys(len(oldest.Keys))
 		if usesFilters && !oldest.isExpired(cutoff) {
 			x.addToFilter(oldest)
 		}
 		x.evicted = addUnheldDate(x.evicted, int(oldest.Agent), oldest.Date)
-		x.records, x.encoded, x.evictedCount = x.records[1:], x.encoded[liquidityRecordSize:], x.evictedCount+1
+		x.records, x.encoded = x.records[1:], x.encoded[liquidityRecordSize:]
 	}
 }
 

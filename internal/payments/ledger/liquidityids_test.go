@@ -44,7 +44,7 @@ func TestNewAgentCannotRepeatATransferWhoseRecordIsEvicted(t *testing.T) {
 			h.ledger.Execute(&application.Request{Context: h.block, Session: 1, Instructions: [][]byte{h.encodeFunding(fmt.Sprint(index), "", date)}}, &resultList{})
 		}
 		predecessor.requireReason(h.encodeFunding("newest", "", date), payment.ReasonNone)
-		require.Equal(t, len(h.ledger.state.liquidity.offsets), MaxLiquidityRecords)
+		require.Equal(t, len(h.ledger.state.liquidity.keys.previous), 2*MaxLiquidityRecords)
 		h.applyMotion("settlement-agent 1")
 		successor.requireReason(h.encodeFunding("oldest", "", date), payment.ReasonExpiredDate)
 		successor.requireReason(h.encodeFunding("newest", "", date), payment.ReasonDuplicateID)

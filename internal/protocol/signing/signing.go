@@ -7,6 +7,11 @@ import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 // PublicKey is a compressed Ed25519 public key.
 type PublicKey [32]byte
 
+// IsEqualKey is *a == *b for loops over every key of a configuration. The operator calls a function for 32 bytes, but not for 16.
+func IsEqualKey(a, b *PublicKey) bool {
+	return *(*[16]byte)(a[:16]) == *(*[16]byte)(b[:16]) && *(*[16]byte)(a[16:]) == *(*[16]byte)(b[16:])
+}
+
 // Signature is an Ed25519 signature.
 type Signature [64]byte
 
