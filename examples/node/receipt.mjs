@@ -74,7 +74,9 @@ function decodeHex(text) {
 // Reads the few keys that a verifier needs from a file that viewsync wrote. Use a TOML library for more.
 export function readCluster(path) {
   const text = readFileSync(path, "utf8");
-  const listValues = (key) => [...text.matchAll(new RegExp(`^${key} = ['"]?(\\w+)`, "gm"))].map((match) => match[1]);
+  const listValues = (key, source = text) => [...source.matchAll(new RegExp(`^${key} = ['"]?(\\w+)`, "gm"))].map((match) => match[1]);
+  // A [[participants]] table has a replica_key too, which does not vote.
+  const replicaTables = text.split(/^(?=\[)/m).filter((table) => table.startsWith("[[replicas]]")).join("");
   return {
     fingerprint: listValues("fingerprint")[0],
     currency: listValues("currency")[0],
@@ -82,7 +84,7 @@ export function readCluster(path) {
     genesis: {
       epoch: 0,
       version: Number(listValues("format_version")[0]),
-      members: listValues("replica_key").map((key) => ({ role: VOTER_ROLE, key: decodeHex(key) })),
+      members: listValues("replica_key", replicaTables).map((key) => ({ role: VOTER_ROLE, key: decodeHex(key) })),
     },
   };
 }

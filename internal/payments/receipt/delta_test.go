@@ -20,11 +20,15 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-// writeClusterFile returns the path of a file with the keys that the verifier of examples/node reads.
+// writeClusterFile returns the path of a file with the keys that the verifier of examples/node reads. It also has twice as many
+// participants as voters, which must not change the number of required signatures (W3933).
 func writeClusterFile(t *testing.T, genesis *protocol.Committee) string {
 	cluster := fmt.Sprintf("fingerprint = %q\ncurrency = \"EUR\"\nformat_version = %d\n", genesis.ClusterID, genesis.Version)
 	for _, member := range genesis.Members {
-		cluster += fmt.Sprintf("replica_key = \"%x\"\n", member.ReplicaKey[:])
+		cluster += fmt.Sprintf("[[replicas]]\nreplica_key = \"%x\"\n", member.ReplicaKey[:])
+	}
+	for number := range 2 * len(genesis.Members) {
+		cluster += fmt.Sprintf("[[participants]]\nreplica_key = \"%064x\"\n", number)
 	}
 	path := filepath.Join(t.TempDir(), "cluster.toml")
 	require.NoError(t, os.WriteFile(path, []byte(cluster), 0o600))
