@@ -16,16 +16,13 @@ Independent tests of durability and of access control found these on real cluste
 ## A file that is copied and then deleted
 
 Checking the path is not enough. `gzip`, and `mv` to another volume, read the file and delete it later, so lines that were written and checked in between are in neither
-place. An independent test of the operator's tools found the same cause in L3742: after a restore of `data/` from a volume snapshot, the manual's `mv` replaced a complete file with the snapshot's shorter one.
+place. An independent test of the operator's tools found the same cause in [L3742](l3742-restored-audit-file-replaces-a-moved-one.md).
 In both, one name stood for two contents.
 
 The current file is now `NUMBER-TIME.open.jsonl`, and is renamed to `NUMBER-TIME.jsonl`, with the time of the rename, when it ends, or at the next start. Whoever has copied a part deletes or replaces only the first name.
 If that is deleted before the rename, the gateway still has the file open, and writes it back under the second. Both names end in `.jsonl`, so the commands of v0.5.0's manual keep working.
 
-**A mistake in that fix (L3745).** The finished name first had the file's size, which needs no clock. An independent test went back to v0.5.0, whose gateway did not match such names and numbered from 1 again.
-The manual's command then moved its current file, and 124 of 300 payments had no line. Finished names now have the form of v0.5.0 (`TestV050ContinuesTheNumbersOfFinishedFiles`).
-
-That caused [L3748](l3748-two-audit-files-get-one-name.md), and left [L3749](l3749-current-audit-file-is-moved.md).
+The first finished names caused [L3745](l3745-audit-names-unknown-to-v050.md). Its fix caused [L3748](l3748-two-audit-files-get-one-name.md), and left [L3749](l3749-current-audit-file-is-moved.md).
 
 The cost is that a continuous backup which never deletes holds each file under two names, and a search of it finds lines twice. The first fix had rejected the rename for that reason, and inferred a copy from the
 file's access time instead. That failed under `noatime`, after a second reader and across a restart, and is deleted.
@@ -33,11 +30,21 @@ file's access time instead. That failed under `noatime`, after a second reader a
 | Rejected | Why |
 |---|---|
 | Write back every file that is deleted soon after it ends | The documented move of finished files would bring them back, and a slow copy outlasts any delay |
-| A hidden hard link to the open file | It would survive a kill, but a program that moves the whole directory deletes it too |
 | End a file once another program opens it | A log shipper opens each new file, so every write would begin one |
 
-**No fix exists** if the gateway is killed after another program has copied the open file, and that program deletes it before the next start. A line must be on the disk before its payment is signed, the program may
-copy before that write and delete whatever the directory holds after it, and no process of the gateway runs in between. `TestFileThatIsCopiedAndDeletedAfterAKillLosesNoLine` is expected to fail.
+## A deletion after a kill
+
+A program copied the open file, the gateway wrote more lines and was killed, and the program deleted the file before the next start. This was said to have no fix, and a hidden hard link had been rejected because a program can delete the whole directory.
+An independent review found that this argument covers only that program, and not `gzip`, `mv *` or a log shipper.
+
+The open file now has the hard link `.NAME.link`, which is removed when the file is finished. A start gives a link whose file has no other name a finished one. On four real replicas, a kill and a deletion
+lost both lines before the fix and neither after it. `TestFileThatIsCopiedAndDeletedAfterAKillLosesNoLine`, which was expected to fail, shows it.
+
+The cost is one more link and unlink for each file. A recursive search finds the lines of the open file twice, a backup that never deletes keeps the link as a third name, and a complete copy that was deleted after a kill comes back.
+A file system without hard links keeps the bug.
+
+**No fix exists** if that program deletes the whole directory. A line must be on the disk before its payment is signed, the program may
+copy before that write and delete whatever the directory holds after it, and no process of the gateway runs in between. `TestDirectoryThatIsCopiedAndDeletedAfterAKillLosesNoLine` is expected to fail.
 
 ## What is still logged without an effect
 

@@ -1,7 +1,7 @@
 # L3749: the manual's command moved the current audit file of v0.5.0
 
 An independent test of the operator's tools found it. A gateway of this release was killed, and the operator went back to v0.5.0. The manual's command, which moves audit files to another volume, then cost
-150 and 168 of 300 settled payments their lines. No release had the bug, which is a remainder of [L3745](l3107-audit-lines-lost.md).
+150 and 168 of 300 settled payments their lines. No release had the bug, which is a remainder of [L3745](l3745-audit-names-unknown-to-v050.md).
 
 **Cause.** The command had left only the open file, whose name v0.5.0 does not match. That gateway numbered from 1 again, so its current file was never the last by name. Each run of the command copied and deleted it,
 and v0.5.0 writes to a deleted file for up to a second.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -152,10 +153,45 @@ func TestFileThatIsCopiedAndFinishedAndDeletedLosesNoLine(t *testing.T) {
 	}
 }
 
-// No process of the gateway exists between the last write and the deletion.
+// restartAfterKillAndChange kills a log, and applies change to the path of its open file before the next process writes a line.
+// It returns the token names that the directory has once that process has stopped.
+func restartAfterKillAndChange(t *testing.T, change func(path string) error) string {
+	log := newTestLog(t, filepath.Join(t.TempDir(), "audit"), 0)
+	require.NoError(t, log.WriteEntries(t.Context(), Entry{TokenName: "before"}, Entry{TokenName: "during"}))
+	path := log.current.Name()
+	killLog(t, log)
+	require.NoError(t, change(path))
+	restarted := newTestLog(t, log.config.Directory, 0)
+	require.NoError(t, restarted.WriteEntries(t.Context(), Entry{TokenName: "after"}))
+	require.NoError(t, restarted.repairEarlierFiles(t.Context()))
+	require.DeepEqual(t, listLinkedPaths(log.config.Directory), []string{restarted.current.Name()})
+	restarted.maintainFiles(t.Context(), true)
+	require.Equal(t, len(listLinkedPaths(log.config.Directory)), 0)
+	return listTokenNames(t, log.config.Directory)
+}
+
+// No process of the gateway exists between the last write and the change.
 func TestFileThatIsCopiedAndDeletedAfterAKillLosesNoLine(t *testing.T) {
-	kept := copyAndDelete(t, func(log *Log) { killLog(t, log) })
-	knownbug.ExpectFailure(t, "L3107", func(t testing.TB) { require.Equal(t, kept, "before during") })
+	for name, test := range map[string]struct {
+		change       func(path string) error
+		expectedKept string
+	}{
+		"no change":       {func(string) error { return nil }, "before during after"},
+		"deletion":        {os.Remove, "before during after"},
+		"link is deleted": {func(path string) error { return os.Remove(getLinkPath(path)) }, "before during after"},
+		"rename":          {func(path string) error { return os.Rename(path, filepath.Join(t.TempDir(), "moved")) }, "after"},
+		"directory is restored from a copy": {func(path string) error {
+			directory, backup := filepath.Dir(path), t.TempDir()
+			return errors.Join(os.CopyFS(backup, os.DirFS(directory)), os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup)))
+		}, "before during after"},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, restartAfterKillAndChange(t, test.change), test.expectedKept) })
+	}
+}
+
+func TestDirectoryThatIsCopiedAndDeletedAfterAKillLosesNoLine(t *testing.T) {
+	kept := restartAfterKillAndChange(t, func(path string) error { return os.RemoveAll(filepath.Dir(path)) })
+	knownbug.ExpectFailure(t, "L3107", func(t testing.TB) { require.Equal(t, kept, "before during after") })
 }
 
 func TestFinishedFileThatIsMovedDoesNotComeBack(t *testing.T) {

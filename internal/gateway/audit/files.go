@@ -90,6 +90,9 @@ func createFile(directory string, lastNumber uint64, isSynchronous bool) (*logFi
 	if len(files) > 0 {
 		lastNumber = max(lastNumber, parseFileName(files[len(files)-1].Name()).number)
 	}
+	for _, path := range listLinkedPaths(directory) {
+		lastNumber = max(lastNumber, parseFileName(path).number)
+	}
 	// finish may read the file.
 	flags := os.O_RDWR | os.O_CREATE | os.O_EXCL | os.O_APPEND
 	if isSynchronous {
@@ -100,6 +103,7 @@ func createFile(directory string, lastNumber uint64, isSynchronous bool) (*logFi
 	if err != nil {
 		return nil, err
 	}
+	_ = os.Link(file.Name(), getLinkPath(file.Name())) // The log also works on a file system without hard links.
 	if isSynchronous {
 		err = syncDirectories(directory)
 	}

@@ -41,25 +41,37 @@ func (l *Log) Run(ctx context.Context) {
 	}
 }
 
-// repairEarlierFiles completes the last line of each file of an earlier process, and finishes those that it left open. ctx must not end.
+// repairEarlierFiles completes the last line of each file of an earlier process, and finishes or restores those that it left open. ctx must not end.
 func (l *Log) repairEarlierFiles(ctx context.Context) (failure error) {
 	_ = l.lock.Acquire(ctx, 1) // It fails only after the end of ctx.
 	// WriteEntries reports a directory that cannot be listed.
 	files, _ := listFiles(l.config.Directory)
+	linkedPaths := listLinkedPaths(l.config.Directory)
 	for _, own := range append(slices.Clip(l.finished), l.current) {
 		files = slices.DeleteFunc(files, func(file fs.DirEntry) bool { return own != nil && file.Name() == filepath.Base(own.Name()) })
+		linkedPaths = slices.DeleteFunc(linkedPaths, func(path string) bool { return own != nil && path == own.Name() })
 	}
 	l.lock.Release(1)
+	addFailure := func(err error) {
+		// The operator may move finished files, or make them immutable.
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			failure = errors.Join(failure, err)
+		}
+	}
 	for index, file := range files {
 		path := filepath.Join(l.config.Directory, file.Name())
 		err := repairLastLine(path)
 		if err == nil {
 			err = finishEarlierFile(path, index == len(files)-1)
 		}
-		// The operator may move finished files, or make them immutable.
-		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
-			failure = errors.Join(failure, err)
+		if err == nil {
+			// In a directory that was restored from a copy, the link is a file of its own.
+			err = removeLink(path)
 		}
+		addFailure(err)
+	}
+	for _, path := range linkedPaths {
+		addFailure(restoreFromLink(path))
 	}
 	return failure
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"mirova.example/viewsync/internal/support/durablefile"
@@ -32,7 +31,7 @@ func (f *logFile) finish() (err error) {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		err = nil
 	}
-	return errors.Join(err, f.restoreIfDeleted())
+	return errors.Join(err, removeLink(f.Name()), f.restoreIfDeleted())
 }
 
 // restoreIfDeleted writes the file again if another program has deleted it while it was open. That program may
@@ -44,7 +43,7 @@ func (f *logFile) restoreIfDeleted() error {
 		return err
 	case info.Size() < f.size:
 		return fmt.Errorf("another program has truncated %s from %d to %d bytes", f.Name(), f.size, info.Size())
-	case info.Sys().(*syscall.Stat_t).Nlink > 0 || f.size == 0:
+	case countLinks(info) > 0 || f.size == 0:
 		return nil
 	}
 	err = os.MkdirAll(filepath.Dir(f.Name()), directoryMode)
