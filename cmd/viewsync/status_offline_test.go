@@ -1,12 +1,33 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 
+	"mirova.example/viewsync/internal/gateway/checkpoint"
 	"mirova.example/viewsync/internal/support/health"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/internal/tools/localcluster"
 )
+
+func TestRestartedReplicaReportsARecoveryRiskUntilItsGatewayHasProbedItsHistory(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 4), newTestContext(t)
+	waitForRisk := func(expected string) {
+		_, err := cluster.WaitUntil(ctx, []int{0}, func(samples []localcluster.Sample) error {
+			if sample := &samples[0]; sample.Err != nil || sample.GatewayRecoveryRisk != expected {
+				return fmt.Errorf("%s; its gateway's recovery risk is %q, expected %q", sample, sample.GatewayRecoveryRisk, expected)
+			}
+			return nil
+		})
+		require.NoError(t, err)
+	}
+	cluster.Kill(cluster.ListIDs()...)
+	require.NoError(t, cluster.Start(0))
+	waitForRisk(checkpoint.ErrRecoveryUnchecked.Error())
+	require.NoError(t, cluster.Start(1, 2, 3))
+	waitForRisk("")
+}
 
 func TestOfflineHistoryOfAGatewayForbidsOnlyADiskReplacement(t *testing.T) {
 	status := &localcluster.Status{}

@@ -14,6 +14,7 @@ Test: `TestTruncatedOrAlteredObjectIsReportedAndUploadedAgain`.
 ## Restarts (H2063)
 
 Each process began the cycle at the lowest hash, so a gateway that restarted more often than once in a cycle never read the later objects. It now begins at a random object (`TestRestartsDoNotKeepTheReadBackFromAnyObject`).
+An independent check saw that test fail without the fix: one of five objects was ever read first.
 A saved cursor was rejected: it would be one more file, and lost with the disk.
 
 The length of the cycle stays open, and `TestAlteredObjectOfALargeCheckpointIsFoundInOneRound` is expected to fail. A store's modification time or entity tag would show an overwrite, but no decay, so only more reading shortens it.

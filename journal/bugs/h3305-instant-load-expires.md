@@ -45,6 +45,9 @@ Nine more runs at 200 Mbit/s, with logging, gave 530 to 929. In the two slowest,
 **Tests.** `TestReturningPayeeGetsItsOldestPaymentsBeforeTheNewestBlockIsRead`, `TestBacklogOmitsAPaymentThatHasBecomeOverdue`, `TestFaultyPagesNeitherHideNorInventAWaitingPayment` and `TestStreamAndDecisionsPassABacklogOfPayments`.
 `TestReturningPayeeReadsItsBacklogConcurrentlyAndOnce` required every read to precede the first payment, which was the fault. It now requires concurrent reads, and that a second stream reads nothing.
 
+An independent check saw `TestStreamAndDecisionsPassABacklogOfPayments` fail without the turns. But all tests of the package passed when a start never queued its backlog, which also undoes the fix.
+`TestStreamPassesTheBacklogOfAStartOnceTheReplicaHasCaughtUp` now fails for that.
+
 **Cost.** Each part asks f+1 replicas for a list, and 2f+1 while it changes.
 
 **Still open.** The payee reads whole blocks, so with little spare bandwidth or CPU time, payments expire for up to about 5 s more. Over TLS, the connections of one program at one address look alike, so its stream still waits

@@ -9,3 +9,4 @@
   A goroutine in the ledger was rejected, because an application has no lifetime that could end it.
 - **Cost.** In that time after a start, the mistyped payment and those that are sealed with it wait for up to 30 queries of each of f+1 replicas. That is an estimated 1 to 4 s with 30 million accounts, and was not measured.
 - **Tests.** `TestWindowsIndexIBANLikeAccountsBeforeTheFirstQuery`, `TestQueryForIBANLikeAccountsScansABoundedPart` and `TestOnlyACompleteListingRefusesAnIDThatResemblesAnIBAN`.
+- **Independent check.** The three tests fail, in this order, without the scan in windows, without the bound on a query, and without the gateway's repeat.

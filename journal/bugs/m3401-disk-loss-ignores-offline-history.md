@@ -14,3 +14,5 @@
   A problem for the unchecked state was rejected, since every start would log a warning. A gateway that cannot open its outbox now fails the check, because nothing is known.
   `TestRestartedGatewayVouchesForItsRecoveryOnlyAfterAProbe` and `TestRestartedSuccessorVouchesForItsRecoveryOnlyOnceItKnowsItsPredecessor` show it.
 - **Test.** `TestStatusNamesAnOfflineBlockThatARebuildNeeds` and `TestOfflineHistoryOfAGatewayForbidsOnlyADiskReplacement`.
+- **Independent check.** Each of the four tests fails with its part of the fix undone. None covered the way from the gateway to the replica's status, which
+  `TestRestartedReplicaReportsARecoveryRiskUntilItsGatewayHasProbedItsHistory` now does on real processes. It fails without that.

@@ -9,3 +9,4 @@
   so the notice is a frame of its own, which such a dialer never reads.
 - **Cost.** After a refusal, the dialer waits for the notice or the close of the connection. Until f+1 voters are upgraded, the answer stays 504.
 - **Tests.** `TestOnlyARemovedParticipantIsToldToStopRetrying` and `TestParticipantCountsAsRemovedOnlyAfterClaimsOfAWeakQuorum`.
+- **Independent check.** The first fails if replicas send no notice.

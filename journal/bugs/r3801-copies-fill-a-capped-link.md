@@ -16,3 +16,6 @@ In six more runs, one with a queue of 30 ms was `syncing` again after 14 s. At t
 **Cost.** The copies still overflow such a link once, for about a second. On a path with random loss, a burst of loss or an overflow of the receiver's socket buffer leaves TCP alone for 16 s.
 
 **Tests.** `TestTickReportsTheLostShardsExceptThoseOfAnOutage` and `TestCopiesThatOverflowAQueueStaySuspended`.
+
+**Independent check.** The first test fails without the reports, and with those of an outage. The second fails without the suspension, and if the copies' own loss counts. Neither noticed when the transport dropped the reports, which also undoes the fix.
+`TestCopiesEndOnAPathThatLosesThem` drops every shard on a real connection. It failed in 6 of 6 runs without the reports, and passed 20 of 20 with them.

@@ -79,6 +79,29 @@ func TestStreamAndDecisionsPassABacklogOfPayments(t *testing.T) {
 	}
 }
 
+func TestStreamPassesTheBacklogOfAStartOnceTheReplicaHasCaughtUp(t *testing.T) {
+	const paymentCount = startupBurst + startingAcceptRate/4
+	for _, isCaughtUp := range []bool{false, true} {
+		unused, dialListener := startFairListener(t)
+		startup := newFairStartupListener(unused.TCPListener, func() bool { return false }, func() bool { return isCaughtUp }, func() int { return 2 * paymentCount })
+		for range paymentCount {
+			dialListener(paymentRequest)
+		}
+		streamAddress := dialListener(streamRequest).LocalAddr().String()
+		precedingCount := 0
+		for ; ; precedingCount++ {
+			accepted, err := startup.Accept()
+			require.NoError(t, err)
+			t.Cleanup(func() { _ = accepted.Close() })
+			if accepted.RemoteAddr().String() == streamAddress {
+				break
+			}
+		}
+		require.NoError(t, startup.Close())
+		require.Equal(t, precedingCount < (startupBurst+paymentCount)/2, isCaughtUp)
+	}
+}
+
 func TestStreamPassesABacklogOfPaymentsOfTheSameProgramOverTLS(t *testing.T) {
 	// The handshakes of one program differ only after this header, where their random bytes begin.
 	const helloHeader = "\x16\x03\x01\x05\xc8\x01\x00\x05\xc4\x03\x03"

@@ -71,12 +71,8 @@ func bindListeners(parts *Config, idleGate *idlegate.Gate) (_ *listeners, err er
 		return nil, fmt.Errorf("gateway: %w", err)
 	}
 	if parts.IsReplicaCaughtUp != nil {
-		fair := newFairListener(socket.(*net.TCPListener))
-		socket = newStartupListener(fair, parts.hasStarted, func() {
-			// Until the rejoin has ended, the kernel holds the backlog at no cost.
-			if parts.IsReplicaCaughtUp() {
-				fair.queueBacklog(bound.apiConnections.GetLimit() - bound.apiConnections.CountConnections())
-			}
+		socket = newFairStartupListener(socket.(*net.TCPListener), parts.hasStarted, parts.IsReplicaCaughtUp, func() int {
+			return bound.apiConnections.GetLimit() - bound.apiConnections.CountConnections()
 		})
 	}
 	bound.apiConnections = listener.NewQueueing(poller.WrapListener(socket), func() int { return getLimits().GatewayConnections })

@@ -38,6 +38,16 @@ func newStartupListener(inner net.Listener, hasStarted func() bool, onBacklog fu
 	}
 }
 
+// newFairStartupListener serves the backlog by class once the replica has caught up. Until then, the kernel holds it at no cost.
+func newFairStartupListener(socket *net.TCPListener, hasStarted, isReplicaCaughtUp func() bool, countFreeConnections func() int) net.Listener {
+	fair := newFairListener(socket)
+	return newStartupListener(fair, hasStarted, func() {
+		if isReplicaCaughtUp() {
+			fair.queueBacklog(countFreeConnections())
+		}
+	})
+}
+
 func (l *startupListener) Accept() (net.Conn, error) {
 	if now := time.Now(); now.Before(l.endTime) {
 		l.updateLimit(now)

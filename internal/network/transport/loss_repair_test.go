@@ -3,7 +3,10 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +64,41 @@ func TestFramesOnADistantLossyLinkWaitForNoRetransmission(t *testing.T) {
 		payload := make([]byte, frameSize)
 		binary.BigEndian.PutUint64(payload, uint64(readClock()))
 		sender.sendFrame(1, protocol.ClassBatch, payload)
+	}
+}
+
+// TCP sees only random loss, so only the responses to the probes can end the copies.
+func TestCopiesEndOnAPathThatLosesThem(t *testing.T) {
+	if !network.EnterTestNamespace(t) {
+		return
+	}
+	const frameSize, frameInterval, quietDuration = 6000, 50 * time.Millisecond, 4 * time.Second
+	const maxShardCount = 20 * minShardSampleCount
+	sender, receiver, _ := newLossyPair(t, network.Conditions{RoundTrip: 200 * time.Millisecond, LossPercent: 3})
+	runNft := func(command string) string {
+		output, err := exec.CommandContext(t.Context(), "nft", command).Output()
+		require.NoError(t, err)
+		return string(output)
+	}
+	// A probe is shorter than this limit, and a shard longer.
+	runNft("add table ip shards; add chain ip shards input { type filter hook input priority 0; }; add rule ip shards input udp length > 200 counter drop")
+	countShards := func() (count int) {
+		_, counter, _ := strings.Cut(runNft("list table ip shards"), "packets")
+		_, err := fmt.Sscan(counter, &count)
+		require.NoError(t, err)
+		return count
+	}
+	receiver.onFrame = func(testFrame) error { return nil }
+	startMesh(t, []*testReplica{sender, receiver})
+	shardCount, changeTime := 0, time.Now()
+	for deadline := time.Now().Add(testTimeout); shardCount < minShardSampleCount*3/4 || time.Since(changeTime) < quietDuration; time.Sleep(frameInterval) {
+		if time.Now().After(deadline) || shardCount > maxShardCount {
+			t.Fatalf("%d shards were lost, expected a pause of %v after %d to %d", shardCount, quietDuration, minShardSampleCount, maxShardCount)
+		}
+		sender.sendFrame(1, protocol.ClassBatch, make([]byte, frameSize))
+		if count := countShards(); count != shardCount {
+			shardCount, changeTime = count, time.Now()
+		}
 	}
 }
 
