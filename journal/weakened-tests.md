@@ -201,3 +201,21 @@ A second review checked the changes of 11acc463 by disabling the rules that thes
 | `TestLeaderGainsNoLongTimeoutByAStaleProposal` and `TestCorrectLeaderOfAnExtendedViewAbandonsAStaleProposal` have two cases (11acc463) | As strict. The old case is unchanged, but no longer reaches the rule on stale proposals. The new one fails in both tests without that rule. Neither form needs the leader's own handover |
 | `TestLeaderHandsOverOnceARestartedVoterWouldRefuseItsProposal` was left unchanged (11acc463) | **Weaker.** Its proposal is 7.5 s old, which a restarted voter now accepts, so it passed without the handover. Restored by a case at 9.5 s, which fails without it |
 | The client record has four clients for rare cases (634300a3) | As strict for the promises: the other clients and the checks are unchanged, and there are more cases. The check that a promise has a case is weaker for those four, because that case may follow the last fault. It still fails if no such case can occur |
+
+A third review, by a model that wrote none of these changes, checked the later ones. "Fails without" means a run with that rule disabled.
+
+| Change | Verdict |
+|---|---|
+| The starting gateway's test refuses the queries for revocations (9c60ec2c) | **Weaker.** The wait for that query then hid the wait for the paying gateway: without the second, the old test failed 5 of 5 runs and the new one passed. Restored by withholding the record from the start, which fails 5 of 5 too |
+| `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown`: 48 chunks in its expected failure, from 36 (3d764190) | **Weaker,** since a fix of the original case would have gone unnoticed. Restored; all of 24 seeds exceed the bound, with 10.4 to 14.6 s |
+| The same test: a model of stripes (3d764190) | Its size and bound are unchanged, and 24 seeds take 5.9 to 9.3 s. But the model divides each response ideally and runs none of the transport's code, so the pass is no evidence for the fix of R692. The scenario and the transport's tests are |
+| Moves of long transfers: 3 of 16 seeds again (46b7b214) | As strict as before 62d80128, but lax: 75 of 96 seeds move. It now needs 16 of 32 |
+| The distance after an outage (46b7b214) | Stricter: the old case remains, with two more. It fails without the fix |
+| The backfill tests (529bd6fa, c8f6d021) | Stricter. The check of 8 MiB in three responses is gone, but the whole backfill may take 6 responses in place of 10. Two tests fail without the growth of responses, and the two new ones without its limit |
+| The withheld manifests (2a2a9334) | Stricter: the 12 s remain, and the new bound on requests fails without the backoff. The tests of withheld batches were only added to |
+| The handover of a stale proposal (a34a7ea7) | Restored as claimed: the case at 9.5 s fails without the handover, and the old one does not |
+| A polled ID's lookup reads 2 records, from 2,000 (2a150f16) | Stricter. It still fails if rows that share an ID read its records twice, and the expected failure of H1154 became a test with the same bound |
+| The rotation's tests (d6b66314) | As strict, from reading. The count of instructions is still exact. The test of a hanging key command passes `--ignore-gateway` to reach its old case, since the rotation is now refused otherwise. The expected failure of H2038 is unchanged under another name |
+| `p99_slow_uplink` | **Its pass was empty.** Of 16 seeds, 9 skip the comparison, as the stored one does, and the other 7 exceed the bound. It is now an expected failure of R15, which tries further seeds |
+| `rejoin_2_mbit` | Evidence again: 16 consecutive seeds take 8.2 to 9.9 s, against the unchanged 10 s. A later seed takes 10.2 s, which keeps the expected failure of R8 only narrowly |
+| `liars-flood-at-peak` | Not run, and unchanged. Its 700,000 a second still saturate the cluster, which [refused or left unanswered](time-table.md#one-machine) over 3 million instructions. It has never asserted its 40%, and the last two runs removed 40% and 52% |

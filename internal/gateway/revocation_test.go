@@ -175,10 +175,9 @@ func TestStartingGatewayLearnsOfRevocationsBeforeItAnswers(t *testing.T) {
 	standby, known := startGateway(t, directory), newPayment("p", "1")
 	standby.waitUntilReconciled(first.requireSettled(known))
 	standby.stop()
-	first.revokeToken(access.ScopePay)
-	// If the record of the revocation is ordered before the next line, only the paying gateway may disclose it.
-	cluster.refusesRevocationQueries.Store(true)
+	// The record of the revocation is withheld too, so the ledger's response lacks it and only the paying gateway can disclose it.
 	cluster.setScript(func(*protocol.Request) delivery { return withhold })
+	first.revokeToken(access.ScopePay)
 	startTime := time.Now()
 	standby = startGateway(t, directory)
 	revoked := *standby

@@ -36,7 +36,7 @@ assigning whole ones, shortens each of them, so the scheduler is unchanged. The 
 | `scenarios/link-loss-without-bbr.toml` on real processes: 6.9 MB from four peers, 60 ms, 2% loss, CUBIC locked (one run each) | 10.9 s | 3.9 s |
 | `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown`, twelve seeds | 10.4 to 14.6 s | 5.9 to 8.3 s |
 
-The simulator's model of stripes was written for this fix, so the real run is the evidence. The test's case with peers of v0.5.0 stays an expected failure, with 48 chunks so that no seed passes by luck.
+The simulator's model of stripes was written for this fix, so the real run is the evidence. The test's case with peers of v0.5.0 stays an expected failure, which counts as fixed only if four seeds pass.
 
 **Cost.** Up to eight connections for each peer, from a new share of the open-file limit, and one more incomplete frame of up to 16 MiB that a peer can make a replica hold. Hosts with BBR open none.
 

@@ -14,6 +14,7 @@ import (
 
 // openBugIDs holds the known issue of each schedule in testdata that still exceeds a bound.
 var openBugIDs = map[string]string{
+	"p99_slow_uplink.json":             "R15",
 	"p99_slow_uplink_second_seed.json": "R15",
 	"rejoin_2_mbit_second_seed.json":   "R8",
 	"rejoin_lossy_31.json":             "R8",

@@ -76,7 +76,7 @@ func TestPeersThatReconnectLateServeALongTransferToo(t *testing.T) {
 	knownbug.ExpectFailure(t, "R1302", func(t testing.TB) { require.Equal(t, count, 2) })
 }
 
-// About 19 of 20 transfers meet the condition.
+// About nine of ten transfers meet the condition.
 func TestPeersThatReconnectARoundTripLateServeMostLongTransfers(t *testing.T) {
 	const seedCount, expectedCount = 16, 10
 	t.Parallel()
@@ -89,9 +89,9 @@ func TestPeersThatReconnectARoundTripLateServeMostLongTransfers(t *testing.T) {
 	require.Equal(t, servedCount, expectedCount)
 }
 
-// After so short an outage about five of six transfers move, so this test also fails if moves become rare.
+// After so short an outage about four of five transfers move, so this test also fails if moves become rare.
 func TestManyLongTransfersMoveToPeersThatReconnectSoon(t *testing.T) {
-	const seedCount, expectedCount = 16, 3
+	const seedCount, expectedCount = 32, 16
 	t.Parallel()
 	movedCount := 0
 	for seed := uint64(0); seed < seedCount && movedCount < expectedCount; seed++ {
@@ -190,36 +190,48 @@ func TestLatePeersDoNotRestartADownloadOverAFullLink(t *testing.T) {
 	})
 }
 
+// measureLossyRejoin returns the duration of a state transfer over route while two of six peers are down.
+func measureLossyRejoin(t *testing.T, seed uint64, route Route) (duration time.Duration) {
+	config := longTransferConfig
+	config.Seed, config.StateChunkCount = seed, 36
+	route.ExtraDelay, route.PacketLossRate = 75*time.Millisecond, 0.07
+	_, err := Run(config, func(s *Simulation) {
+		s.EnterFirstView()
+		isolateDistantRejoiner(s, route)
+		saveMegabytes(s, 10)
+		s.Crash(4, 5)
+		s.Heal()
+		healedAt := s.Now()
+		waitForSnapshots(s, 2*ConvergenceTimeout, 1)
+		duration = s.Now() - healedAt
+	})
+	require.NoError(t, err)
+	return duration
+}
+
 // Without BBR and stripes, six connections of about 110 KB/s deliver the state within ConvergenceTimeout, and four do not.
 func TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown(t *testing.T) {
+	// The luckiest seeds come close to the bound, so the open case counts as fixed only if openBugSeedCount seeds meet it.
+	const openBugSeedCount = 4
 	routes := map[string]Route{"with BBR": {UsesBBR: true}, "without BBR": {UsesStripes: true}, "without BBR, from peers of v0.5.0": {}}
 	for name, route := range routes {
 		t.Run(name, func(t *testing.T) {
-			config := longTransferConfig
-			config.StateChunkCount = 36
-			isFixed := route.UsesBBR || route.UsesStripes
-			if !isFixed {
-				config.StateChunkCount = 48 // With 36, the luckiest seeds come close to the bound.
+			t.Parallel()
+			firstSeed := uint64(max(*scriptSeed, 0))
+			duration := measureLossyRejoin(t, firstSeed, route)
+			checkDuration := func(t testing.TB) {
+				if duration > ConvergenceTimeout {
+					t.Errorf("the transfer took %v, expected at most %v", duration, ConvergenceTimeout)
+				}
 			}
-			runSchedule(t, config, func(s *Simulation) {
-				route.ExtraDelay, route.PacketLossRate = 75*time.Millisecond, 0.07
-				isolateDistantRejoiner(s, route)
-				saveMegabytes(s, 10)
-				s.Crash(4, 5)
-				s.Heal()
-				healedAt := s.Now()
-				waitForSnapshots(s, 2*ConvergenceTimeout, 1)
-				checkDuration := func(t testing.TB) {
-					if elapsed := s.Now() - healedAt; elapsed > ConvergenceTimeout {
-						t.Errorf("the transfer took %v, expected at most %v", elapsed, ConvergenceTimeout)
-					}
-				}
-				if isFixed {
-					checkDuration(t)
-				} else {
-					knownbug.ExpectFailure(t, "R692", checkDuration)
-				}
-			})
+			if route.UsesBBR || route.UsesStripes {
+				checkDuration(t)
+				return
+			}
+			for offset := uint64(1); offset < openBugSeedCount && duration <= ConvergenceTimeout; offset++ {
+				duration = measureLossyRejoin(t, firstSeed+offset, route)
+			}
+			knownbug.ExpectFailure(t, "R692", checkDuration)
 		})
 	}
 }
