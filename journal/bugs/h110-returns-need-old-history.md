@@ -27,3 +27,7 @@ The case without blocks and without a list stays, by the argument above.
 **Test.** An expected failure in `TestResentReturnOfVersion2NeverPaysBackALaterPayment`.
 
 **Independent check.** The change was only read, with no find.
+
+## An independent review of the argument
+
+It holds: only those blocks, or the operator's list, have the IDs. The effect is a 503, and no wrong payment.

@@ -14,3 +14,7 @@
 - **No fix exists** for a service that keeps an acknowledged upload only in memory for longer. Up to its power cut, it answers every request of the S3 API exactly as one that has synced.
   A replica that ever prunes beside the second therefore prunes beside the first, whatever the delay. The manual requires a durable service, as it requires a disk that honors `fdatasync`.
   `TestFileThatIsLostAfterThePruneDelayLosesNoHistory` is expected to fail.
+
+## An independent review of the argument
+
+It holds. The S3 API shows nothing about durability, so only never pruning would close the case. History is lost only if no other replica's log or archive has those blocks.

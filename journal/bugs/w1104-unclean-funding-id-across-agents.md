@@ -48,3 +48,7 @@ A transfer executes if the agent's paying gateway signs it and the ledger admits
 | | The manual's rule for `gateway.unclean_liquidity_ids` omitted text formulas such as `="rtgs-17"`, whose clean spelling would then execute again | Fixed in the manual |
 
 Tests: `TestNewAgentRepeatsAFundingThatAReleaseSavedWithAPaddedID`, `TestFundingIsRefusedIfEarlierIDsAreUnreadable`, and the expected failure `TestReleasedGatewayDoesNotFundAgainUnderTheCleanID`.
+
+## An independent review of the argument
+
+It holds. History has the exact ID, but a replica that began from a snapshot lacks that history, so no rule of the ledger can use it. The two remaining signers are released code and a gateway that has already signed.

@@ -11,3 +11,8 @@
 - **Tests.** `TestRollingRebootDuringAClockStepDoesNotMoveBlockTime` fails without the fix. `TestCorrectClockStepIsAdoptedAfterARollingReboot` checks both ways out. Nothing was run on real processes.
 - **Still open:** simultaneous reboots, reboots while the other voters are no quorum, and a cluster's first start. [Clock steps](../clock-steps.md#leads-below-25-hours) has the argument.
   `TestSimultaneousRebootsWithClocksHoursAheadDoNotMoveBlockTime` is expected to fail.
+
+## An independent review of the argument
+
+It holds for reboots: the two runs have equal inputs, and the bound is the longest halt that ends without an operator. It does not cover a cluster's first start, for which a time in the genesis is a fix that was rejected for its cost. Such a cluster
+has no payment that could expire early, and can be formed again.

@@ -28,3 +28,7 @@ No bounded memory can refuse it. There are more sets of expired IDs than states,
 A caller that needs a permanent ID omits the date from the start.
 
 `TestUETRThatVersion1DidNotStoreIsRefused` is an expected failure. `TestDuplicateWindowHoldsADatedIDThroughItsLastDay` tests the definition.
+
+## An independent review of the argument
+
+Both arguments hold. The UETR is in no stored byte, and the second is [that of W2001](w3017-conditions-of-the-promises.md#a-dated-id-pays-again-after-the-window).

@@ -16,3 +16,8 @@ Tests: `TestCancelledIDStaysUsedAfterTheWindow`, `TestRefusedCancellationStopsAC
 
 An independent check suspected that the fix missed fundings, and a test confirmed it: the ledger's list of fundings kept the cancellation dated, so after the window the next settlement agent settled its ID.
 That list now follows the same rule (`TestNextAgentCannotSettleACancelledFundingAfterTheWindow`). The entry stays dated if the agent's filter of undated IDs is full, because a saturated filter would stop every later agent.
+
+## An independent review of the argument
+
+Earlier cancellations are still in history, so a gateway could record each again without a date. That fix needs all of the member's history online, and was not built.
+Promise 7 holds without it: a copy of the cancelled request has the old date, and gets `expired_date`. Only a new request with another date, or with none, pays.

@@ -51,3 +51,8 @@ The saved ID must be garbled (H3821), and its length bounds that search. After 5
 **Tests.** `internal/gateway/misread_test.go`, whose mixed encodings were expected to fail. That ID is now saved under version 1, as the release that garbled it would have done.
 `TestIDThatTwoEncodingsGarbledAtALaterGatewayDoesNotPayAgain` has the original case, and passes because no epoch of its cluster shows version 5.
 `TestIDThatTwoEncodingsGarbledAfterTheScanDoesNotPayAgain` is the expected failure of what remains.
+
+## An independent review of the argument
+
+It holds for an exact answer. What remains is not covered by it, since the refusal that is used for earlier records would work for both cases. One needs a scan of the records of version 5 and later, which are unbounded, and the other a scan of each
+predecessor's index. Both are fixes that are left, for a file that `submit` of v0.3.0 or earlier has paid.

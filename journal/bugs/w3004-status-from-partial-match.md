@@ -91,3 +91,9 @@ A request after the batch was rejected, because a pacs.028 matters most when `su
 A batch also ends once its `MsgId`s take 2 KiB. Test: `TestStatusRequestTellsAnUnseenMessageFromASubmittedOne`.
 
 **A predecessor's payments** need no origin record. A request gets their outcome only by UETR, which identifies a payment whatever its message, and otherwise `PDNG` (`TestSuccessorGivesNoOutcomeOfItsPredecessorToAnUnseenMessage`).
+
+## An independent review of the argument
+
+For a payment without an origin record, it shows that no answer is both final and always true. `PDNG` would be true in both runs, so a fix exists: answer it whenever such a payment's request states only `TxId` and `MsgId`.
+The table above rejects that for all payments, and does not weigh it for these alone. It would deny the smallest valid request to every program that pays in JSON, and for one window to the payments from before the upgrade.
+The false answer needs a bank that reuses a `TxId` within the window, and a second message that reached no gateway. The review changed nothing.

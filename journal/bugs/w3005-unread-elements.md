@@ -29,3 +29,7 @@ A pacs.002 that states the payer's member number, or a business day that is not 
 
 Tests: `TestEveryMessagePassesTheSameChecks`, `TestDecisionComparesEveryStatedFact`, `TestMessageThatWouldLoseAnElementOnlyRepeatsASavedPayment`,
 `TestMisreadIDIsNeitherDeniedNorPaidAgainOverHTTP`, `TestAddedOrDroppedDetailsAreOtherContent` and `FuzzReadAnyMessage`.
+
+## An independent review of the argument
+
+The remainder is a trade-off. Nothing stored tells the resend of a file that v0.4.0 paid from one with other details, so no answer is both final and always true. `unknown` would be, and would leave the first without an outcome for good. No money moves in either case.

@@ -48,3 +48,8 @@ Only programs and rules of v0.5.0 cause these.
 Tests: `internal/payments/ledger/settlementaccounts_test.go`, and the comparison with the checker's ledger. `TestMovedBankCodeKeepsItsMappingUntilTheNewMemberSetsOne` required
 `not_authorized` for the previous owner's return, and now requires that it debits that owner's account.
 `TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited` required that a payment accepted after two moves settled on the account of its reservation, and now requires the payee's last one, which its return debits.
+
+## An independent review of the argument
+
+It holds for a gateway of v0.5.0, whose instruction names only the bank code. The moves under version 5 are in history, so a gateway could find them. That fix was rejected for its cost, and is not impossible.
+The listing of version 5 is frozen with its rules.

@@ -20,6 +20,8 @@ and a rebuild would then need all history online. It would also refuse a program
 
 What is left is a choice of the caller: a payment without a date holds its ID for ever. The same was [done for cancellations](w2002-cancelled-id-expires.md), which are rare.
 
+**An independent review** confirmed the argument. It needs either premise alone: bounded storage, or the documented reuse of an ID after the window. Promise 6 covers only a resend with the same date, which is refused for ever.
+
 ## A copy without a fencing token passes a final answer
 
 A 404 or a refusal is ordered as a record, which stops earlier copies of the request. A copy with a fencing token is stopped by the token's age too. One without it passes once the record has left the window,

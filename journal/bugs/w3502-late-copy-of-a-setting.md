@@ -20,3 +20,8 @@ A redirect to an address with a sequence would end the copy, but `curl --fail` t
 **Tests.** `TestLateCopyOfASettingWithoutASequenceUndoesNoLaterOne` is expected to fail. The others are `TestCopyOfAConcurrentSettingUndoesNoLaterOne`, `TestConcurrentMovesOfDifferentCodesAllApply`, `TestLateCopyOfASettingRequestUndoesNoLaterOne`, `TestSettingWithASequenceIsSuperseded`, `TestConcurrentSettingsAllSucceed` and `TestSettingSucceedsAtAGatewayThatIgnoresItsSequence`.
 
 **Cost.** One more request and ordered read for each change.
+
+## An independent review of the argument
+
+It holds only while every change without the header must succeed. Status changes give that up: a second one without a token gets 412. The same rule would close this case at an upgraded gateway, and would refuse the second change of every
+plain caller, such as `curl`. So a fix exists, and it breaks the published API. No smaller one was found, since a caller may rightly set `automatic`, `offline` and `automatic` again on one connection.

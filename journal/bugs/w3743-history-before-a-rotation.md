@@ -12,3 +12,8 @@ and its handover is only in a later block. Asking the cluster was rejected, sinc
 No fix exists without asking the cluster, because both histories are equal. Expected failure: `TestHistoryFromBeforeAHandoverHidesNoDetails`.
 
 **Test.** `TestHistoryFromBeforeARotationHidesNoDetails`.
+
+## An independent review of the argument
+
+It holds. A history that ends after `keys rotate --without-handover` is the same whether or not a handover follows, and `unreadable` is true of the first. Failing for both would end every offline export of a member that has lost a key.
+No amount or outcome is affected.

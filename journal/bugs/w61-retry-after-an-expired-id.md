@@ -51,3 +51,7 @@ each 412 alike in both. Run 1 requires that D does not execute. Run 2 requires t
 
 `TestBatchRetryAtAnotherReleaseRepeatsADuplicateAfterItsHolderHasExpired` runs both directions against the binary of v0.4.0. `pin_marks_test.go` covers
 returns, with this release only. The expected failure `TestBatchRetryRepeatsADuplicateOfAnEarlierRowAfterThatHasExpired` is run 1 of the proof: v0.4.0 gives the caller neither a block nor a mark. The client record, whose days last seconds, now exempts only a duplicate whose holder was concurrent.
+
+## An independent review of the argument
+
+It holds: both runs leave equal state, and they require opposite results for D. The effect is the order of one row, and no second payment.

@@ -28,3 +28,7 @@ A further check cancelled a payment to an IBAN of the wrong length, which a gate
 **Rejected.** Sending a placeholder in place of the mistyped IBAN would have kept the old answer, but lookups and exports would then show an account that nobody named. A 400 would refuse a whole batch for one row.
 
 **Limit.** An IBAN whose bank code is itself mistyped, or is not mapped yet, is public. A gateway of v0.5.0 still pays an IBAN of the wrong length, also after an upgraded gateway of its member has refused it.
+
+## An independent review of the argument
+
+It holds for what a gateway of v0.5.0 does itself. The order of the batch is no impossibility: it needs a refusal record that identifies the row without disclosing its account. The row executes once in any case.

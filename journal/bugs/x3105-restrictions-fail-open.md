@@ -43,3 +43,8 @@ Cost: a map lookup for each request with a client certificate, and opening the e
 Tests: `TestNoTruncatedTokenFileLoads`, `TestTruncatedFileOfAReleaseGrantsNothingOnceAnyGatewayHasReadItWhole`, `TestTokenLimitsApplyToCancellations`,
 `TestTokenLimitsApplyToEveryWayOfDeciding`, `TestRemovedAuthorityEndsWhileTheGatewaysKeyFailsToLoad` and `TestEmptyAuthorityFileTrustsNobodyUntilItIsRepaired`.
 `TestTokenLimitsHideNoOutcome` asserted that a limited token cancels a larger unsent payment, which was the bug. It now asserts that for a cancellation that is already saved.
+
+## An independent review of the argument
+
+It holds. `tokens create` of v0.5.0 wrote two files, with and without `--max-amount`: apart from the hash, the unrestricted one is a prefix of the other, and ends at a line break. Only refusing every file of v0.5.0 that has no restriction would
+close the case, and that would stop such tokens at the upgrade.

@@ -42,3 +42,8 @@ Cost: 12 bytes of state for each revocation, up to 1,024 for a member and 256 fo
 return the outcomes that it knows. The same holds for a few polls if f replicas lie and the other one lags. `TestCutOffGatewayThatMissedARevocationRefusesReads` is expected to fail.
 
 Tests: `TestGatewayThatMissedARevocationRefusesReadsBeforeItsOutboxHasCaughtUp`, which was expected to fail, `TestDecisionAtACutOffGatewayWaitsForTheRevocationsInTheLedger` and `TestLedgerHoldsTheLatestRevocationsFromVersion6`.
+
+## An independent review of the argument
+
+It shows a trade-off, and no impossibility. Decisions already wait once a gateway has heard from nobody for 6 s, and reads could too. That would bound this case at 6 s, and would take the known outcomes from every valid token during each outage,
+when callers need them most. With that requirement the argument holds. The token can only read meanwhile, because payments and decisions wait.

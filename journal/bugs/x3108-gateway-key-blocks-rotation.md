@@ -28,3 +28,7 @@ gateway key (`TestRotationThatTimesOutCompletesWithTheGatewayKey`). Without a qu
 **What remains.** If both keys have leaked, no fix exists (`TestLeakOfBothKeysLeavesAConnectionToTheirOwner` is expected to fail). The manual's remedy is a suspension by the other voters.
 
 **Tests.** Those of `internal/core/governance/rotationbudget_test.go`, which were expected to fail.
+
+## An independent review of the argument
+
+It holds for the client port, which admits a member only by these two keys. The remedy does not need that port of the member: the others vote `keys MEMBER DESCRIPTOR`, which the attacker cannot obstruct.

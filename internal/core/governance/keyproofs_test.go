@@ -44,6 +44,16 @@ func TestAdmissionWithInvalidProofsDoesNotAbsorbAnEqualOne(t *testing.T) {
 	f.requireStage(f.proposeChange(admission, 0, 1, 2, 3), StageDone)
 }
 
+func TestFaultyVoterCannotHaveAnotherFirmsKeyAdmittedUnderVersion5(t *testing.T) {
+	f, _ := newParticipantFixture(t)
+	f.context.Committee.Version = protocol.Version5
+	victim, forged := f.newAdmission(1), f.newAdmission(1)
+	forged.Applicants[0].Keys.Clients[1] = victim.Applicants[0].Keys.Clients[1]
+	f.requireStage(f.proposeChange(forged, 4, 0, 1, 2), StageDone)
+	refusal := f.executeAction(0, f.signAction(0, Action{Change: victim})).Refusal
+	knownbug.ExpectFailure(t, "X2028", func(t testing.TB) { require.Equal(t, refusal, RefusalNone) })
+}
+
 func TestAdmissionOfVersion5CarriesNoProofs(t *testing.T) {
 	f, _ := newParticipantFixture(t)
 	f.context.Committee.Version = protocol.Version5
