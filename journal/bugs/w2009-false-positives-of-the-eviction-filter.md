@@ -26,6 +26,20 @@ That refusal now has a record, so that no delayed copy settles after the agent h
 
 **Cost.** From its first such refusal, the agent's paying gateway reads the blocks of the window once in each term, and holds those identifiers in memory.
 
-**What remains.** The refusal stays while the scan is incomplete or a block of the window is offline, and a lookup still gets 503. The filter of undated transfers is never skipped, because its search would need all history.
-
 **Test.** `TestNewFundingSettlesAfterManyEvictions` in `internal/gateway`, with an expected failure for an offline block.
+
+## Undated transfers and lookups
+
+The filter of undated transfers was never skipped, because its search seemed to need all history. It needs only the earlier agents' blocks with undated records, which are linked.
+A new query names those agents. If the search of the window has not sufficed, the gateway follows their links from the window's start, and states that in the record, so that the ledger skips both kinds of filter.
+The query bounds each agent's last block by the window's start, because replicas would not agree on that of a member which is still paying. It also names an agent whose undated records are still held, since the next funding may evict one.
+
+A lookup whose identifier a filter may hold uses the same two searches, and gets its 404 if they are complete and lack it.
+
+**Cost.** From the first false positive of a funding or a lookup, the agent's paying gateway reads those blocks once in each term, and holds their identifiers in memory. Such a lookup waits up to 5 s before a 503.
+
+**Test.** `TestNewFundingSettlesAfterManyUndatedEvictions`.
+
+## What remains
+
+The refusal and the 503 stay while a scan is incomplete or one of its blocks is offline. No answer exists then: two histories that differ only in an unread block can give the same filter, and one must pay while the other must not.

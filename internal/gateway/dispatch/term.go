@@ -86,9 +86,9 @@ type Term struct {
 	// auditWait times the dispatcher's write to the audit log.
 	auditWait wait.Stopwatch
 	// auditDuration is the typical duration of that write. It includes the wait for the sync of another writer, such as a decision.
-	auditDuration   medianDuration
-	windowLiquidity windowLiquidity
-	earlyIDs        earlyIDIndex
+	auditDuration     medianDuration
+	searchedLiquidity searchedLiquidity
+	earlyIDs          earlyIDIndex
 }
 
 // NewTerm returns a term whose requests wait for Start. It ends with ctx at the latest.

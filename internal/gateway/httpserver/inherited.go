@@ -99,7 +99,7 @@ func (s *Server) findEarlierAgentEntry(ctx context.Context, term *dispatch.Term,
 		return nil, nil // Replicas of v0.5.0 lack the query, and the lookups of every member must go on beside them.
 	case err != nil:
 		return nil, err
-	case listing.HasEvicted:
+	case listing.HasEvicted && !term.IsLiquidityAbsent(ctx, subject):
 		return nil, errLiquidityMayBeEvicted
 	case !listing.IsAgent:
 		return nil, nil

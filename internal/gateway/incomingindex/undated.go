@@ -5,7 +5,6 @@ package incomingindex
 // that it has passed. The cursor of a complete index exceeds retirement by the oldest block that it needed. See journal/successor-ids.md.
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -20,8 +19,6 @@ const (
 	// outcomeKeyMask is the keyMask of the record that holds the final outcome of a reservation.
 	outcomeKeyMask   = 1 << 6
 	outcomeKeyPrefix = "\x04"
-	// maxUndatedRangeBlocks bounds the blocks whose undated records are in memory together.
-	maxUndatedRangeBlocks = 4 * query.ScanRangeBlocks
 )
 
 func getOutcomeKey(reservation payment.Position) string {
@@ -49,16 +46,10 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 		x.publishStore(x.store, x.retirement-last)
 		x.isEmpty.Store(last == 0)
 	}
-	for blockCount := protocol.Sequence(1); last > 0; {
-		first := last - min(blockCount, last) + 1
-		entries, err := x.scanUndatedRecords(ctx, first, last)
-		if err != nil {
-			return fmt.Errorf("read the undated payments of former member %d in blocks %d to %d, which f+1 replicas must have online: %w", x.Identity.Member, first, last, err)
-		}
-		// No link leads to a payment of protocol version 1.
-		switch last = max(getPreviousUndated(entries, first), min(lastOfVersion1, first-1)); {
-		case last > 0:
-			cursor = x.retirement - last
+	return x.getUndatedChain(lastOfVersion1).Walk(ctx, last, func(entries []query.Entry, first, next protocol.Sequence) error {
+		switch {
+		case next > 0:
+			cursor = x.retirement - next
 		case len(entries) > 0:
 			cursor = x.retirement + entries[0].Sequence
 		default:
@@ -68,12 +59,12 @@ func (x *Index) readUndatedRecords(ctx context.Context) error {
 			return err
 		}
 		x.publishStore(x.store, cursor)
-		// Where most blocks have undated records, whole ranges are faster than the links.
-		if blockCount = min(2*blockCount, maxUndatedRangeBlocks); first-last > blockCount {
-			blockCount = 1
-		}
-	}
-	return nil
+		return nil
+	})
+}
+
+func (x *Index) getUndatedChain(lastOfVersion1 protocol.Sequence) UndatedChain {
+	return UndatedChain{Reader: x.Reader, Member: x.Identity.Member, LastOfVersion1: lastOfVersion1}
 }
 
 // FindOfflineBlock returns a block that a rebuild of an index of undated payments needs and that f+1 replicas do not serve, or 0.
@@ -93,7 +84,7 @@ func (p *Predecessors) FindOfflineBlock(ctx context.Context) (protocol.Sequence,
 		isPublished := index.publisher != nil && index.publisher.GetUndatedCursor() >= index.retirement
 		if cursor > index.retirement && !isPublished {
 			oldest := cursor - index.retirement
-			if _, err := index.undated.scanUndatedRecords(ctx, oldest, oldest); err != nil {
+			if _, err := index.undated.getUndatedChain(0).scanRecords(ctx, oldest, oldest); err != nil {
 				return oldest, ctx.Err()
 			}
 		}
@@ -124,45 +115,7 @@ func (x *Index) queryUndatedSummary(ctx context.Context) (payment.Result, error)
 	return result, err
 }
 
-// scanUndatedRecords returns the former member's records of the blocks first through last that never expire, in order.
-func (x *Index) scanUndatedRecords(ctx context.Context, first, last protocol.Sequence) (records []query.Entry, _ error) {
-	scan := query.Scan[[]query.Entry]{Reader: x.Reader, Timeout: readTimeout, ConvertPage: x.selectUndatedRecords}
-	err := scan.Run(ctx, first, last, func(entries []query.Entry) error {
-		records = append(records, entries...)
-		return nil
-	})
-	return records, err
-}
-
-// selectUndatedRecords returns entries that share no memory with blocks.
-func (x *Index) selectUndatedRecords(blocks []protocol.ExecutedBlock) (records []query.Entry, _ error) {
-	entries, err := query.ListEntries(blocks)
-	var instruction payment.Instruction
-	for _, entry := range entries {
-		if entry.Member != x.Identity.Member {
-			continue
-		}
-		result, err := payment.DecodeResult(entry.Result)
-		if err == nil && result.IsRecorded() && result.Partition == 0 && instruction.Decode(entry.Instruction) == nil && instruction.Kind.IsRecordable() {
-			entry.Instruction, entry.Result = bytes.Clone(entry.Instruction), bytes.Clone(entry.Result)
-			records = append(records, entry)
-		}
-	}
-	return records, err
-}
-
-// getPreviousUndated returns the last block before first that may hold an undated record, or 0. entries are the records from first on.
-func getPreviousUndated(entries []query.Entry, first protocol.Sequence) protocol.Sequence {
-	if len(entries) > 0 {
-		// A result has neither the business day nor the link before protocol version 3.
-		if result, _ := payment.DecodeResult(entries[0].Result); result.Today != 0 { // selectUndatedRecords has decoded it.
-			return min(protocol.Sequence(result.LastSequence), first-1)
-		}
-	}
-	return first - 1
-}
-
-// encodeUndated is encodeEntries for the result of scanUndatedRecords.
+// encodeUndated is encodeEntries for the entries of UndatedChain.Walk.
 func (e *recordEncoder) encodeUndated(entries []query.Entry) []recordstore.Record {
 	e.resetBuffers(len(entries))
 	for index := range entries {
@@ -195,7 +148,7 @@ func (x *Index) applyOutcomes(ctx context.Context, store *recordstore.Store, ent
 	}
 	return x.readValues(ctx, store, keys, func(index int, value []byte) (isLast bool) {
 		entry := reserved[index]
-		outcome, _ := payment.DecodeResult(decodeSentEntry(value, 0).Result) // selectUndatedRecords has decoded it.
+		outcome, _ := payment.DecodeResult(decodeSentEntry(value, 0).Result) // UndatedChain has decoded it.
 		reservation := &outgoingindex.Record{Sequence: entry.Sequence, Index: entry.Index, Result: entry.Result}
 		final := outgoingindex.NewFinalRecord(reservation, &outcome, entry.Member)
 		entry.Sequence, entry.Index, entry.Time, entry.Result = final.Sequence, final.Index, protocol.Timestamp(final.Time), final.Result

@@ -226,6 +226,9 @@ func (ledger *Ledger) Query(caller application.Context, query []byte) ([]byte, e
 	if member, isValid := payment.DecodeQueryLastUndated(query); isValid {
 		return payment.AppendResult(nil, ledger.state.queryLastUndated(caller.Member, member)), nil
 	}
+	if lastSequence, isValid := payment.DecodeQueryUndatedAgents(query); isValid && ledger.state.version >= versionLiquidityFilters {
+		return ledger.state.queryUndatedAgents(caller.Member, lastSequence), nil
+	}
 	if payment.IsQueryRevocations(query) {
 		return payment.EncodeRevocations(ledger.state.revocations[caller.Member]), nil
 	}

@@ -15,7 +15,11 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	var record *liquidityRecord
 	if isAgent || s.version >= versionLiquidityFilters {
 		record = newLiquidityRecord(request.Member, transfer)
-		if refusal := s.admitLiquidity(record, isAgent, isAgent && s.followsSearch(request, index, transfer)); refusal.Reason != payment.ReasonNone {
+		var search payment.LiquiditySearch
+		if isAgent {
+			search = s.findSearch(request, index, transfer)
+		}
+		if refusal := s.admitLiquidity(record, isAgent, search); refusal.Reason != payment.ReasonNone {
 			*result = refusal
 			return
 		}
@@ -42,18 +46,22 @@ func (ledger *Ledger) executeLiquidity(request *application.Request, index int, 
 	s.liquidity.evictRecords(&s.calendar, s.version >= versionLiquidityFilters)
 }
 
-// followsSearch reports whether the instruction before transfer, which is at index of request, is a payment.NewLiquiditySearch for it
-// that covers every evicted record. Those precede the oldest held one.
-func (s *state) followsSearch(request *application.Request, index int, transfer *payment.Instruction) bool {
-	if s.version < versionLiquiditySearch || index == 0 || len(s.liquidity.filters) == 0 || len(s.liquidity.records) == 0 {
-		return false
+// findSearch returns the search for transfer, which is at index of request, that the previous instruction states. It returns the
+// zero value unless that search has reached every evicted record. Those precede the oldest held one.
+func (s *state) findSearch(request *application.Request, index int, transfer *payment.Instruction) (none payment.LiquiditySearch) {
+	hasFilter := len(s.liquidity.filters) > 0 || len(s.liquidity.undatedFilters) > 0
+	if s.version < versionLiquiditySearch || index == 0 || !hasFilter || len(s.liquidity.records) == 0 {
+		return none
 	}
 	var previous payment.Instruction
 	if previous.Decode(request.Instructions[index-1]) != nil || previous.Kind != payment.KindRefusal {
-		return false
+		return none
 	}
-	lastSequence, isValid := payment.ParseLiquiditySearch(previous.CopyRefusal(), string(transfer.ID))
-	return isValid && lastSequence >= s.liquidity.records[0].Execution.Sequence
+	search, isValid := payment.ParseLiquiditySearch(previous.CopyRefusal(), string(transfer.ID))
+	if !isValid || search.LastSequence < s.liquidity.records[0].Execution.Sequence {
+		return none
+	}
+	return search
 }
 
 // hidesLiquidityFrom reports whether member may not learn the fundings and defundings of others. A participant can never
@@ -63,7 +71,7 @@ func (s *state) hidesLiquidityFrom(member int) bool {
 }
 
 // admitLiquidity returns the refusal of candidate, which uses up no ID, or a result with ReasonNone.
-func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent, isSearched bool) payment.Result {
+func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent bool, search payment.LiquiditySearch) payment.Result {
 	// A record in this member's outbox would hide the outcome that the agent gets for the same transfer later.
 	notAuthorized := payment.Result{Reason: payment.ReasonNotAuthorized, IsUnfenced: true}
 	switch held := s.liquidity.findRecord(candidate, s.calendar.Cutoff); {
@@ -77,7 +85,7 @@ func (s *state) admitLiquidity(candidate *liquidityRecord, isAgent, isSearched b
 		return payment.NewRepeatResult(first)
 	case held != nil && isAgent:
 		return payment.Result{Reason: payment.ReasonDuplicateID}
-	case s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff, isSearched):
+	case s.liquidity.mayBeEvicted(candidate, s.calendar.Cutoff, search):
 		return payment.Result{Reason: payment.ReasonExpiredDate}
 	case !isAgent:
 		return notAuthorized
@@ -92,7 +100,7 @@ func (s *state) findLiquidity(member int, transfer *payment.Instruction) payment
 	if s.version < versionCancellations {
 		return payment.Result{Reason: payment.ReasonMalformed}
 	}
-	result := s.admitLiquidity(newLiquidityRecord(member, transfer), false, false)
+	result := s.admitLiquidity(newLiquidityRecord(member, transfer), false, payment.LiquiditySearch{})
 	if result.Reason != payment.ReasonDuplicateID {
 		return payment.Result{}
 	}

@@ -127,15 +127,15 @@ func (x *liquidityIndex) findRecord(candidate *liquidityRecord, cutoff payment.D
 	return nil
 }
 
-// mayBeEvicted reports whether an evicted record of another agent may hold an identifier of candidate. isSearched
-// means that history has no such record within the duplicate window.
-func (x *liquidityIndex) mayBeEvicted(candidate *liquidityRecord, cutoff payment.Date, isSearched bool) bool {
+// mayBeEvicted reports whether an evicted record of another agent may hold an identifier of candidate. search
+// has found no such record, and is the result of findSearch.
+func (x *liquidityIndex) mayBeEvicted(candidate *liquidityRecord, cutoff payment.Date, search payment.LiquiditySearch) bool {
 	for member, filter := range x.undatedFilters {
-		if member != int(candidate.Agent) && slices.ContainsFunc(candidate.Keys[:], filter.mayHoldKey) {
+		if !search.CoversUndated && member != int(candidate.Agent) && slices.ContainsFunc(candidate.Keys[:], filter.mayHoldKey) {
 			return true
 		}
 	}
-	return hasUnheldDate(x.evicted, candidate) || !isSearched && slices.ContainsFunc(x.filters, func(f *evictionFilter) bool {
+	return hasUnheldDate(x.evicted, candidate) || search.LastSequence == 0 && slices.ContainsFunc(x.filters, func(f *evictionFilter) bool {
 		return f.agent != candidate.Agent && (f.mayHoldKey(candidate.Keys[0], cutoff) || f.mayHoldKey(candidate.Keys[1], cutoff))
 	})
 }

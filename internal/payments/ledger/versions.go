@@ -82,7 +82,7 @@ const (
 	versionConcurrentSettings = 6
 	// versionMaskedLinks hides the distance in each payment.Link under the linkKey.
 	versionMaskedLinks = 6
-	// versionLiquiditySearch lets an agent that has searched history pass the filters of evicted dated transfers.
+	// versionLiquiditySearch lets an agent that has searched history pass the filters of evicted transfers.
 	versionLiquiditySearch = payment.LiquiditySearchVersion
 	// versionRevocations holds each member's latest revocations of API tokens.
 	versionRevocations = 6
