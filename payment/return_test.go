@@ -32,3 +32,20 @@ func TestDigestOfAReturnIsStableAndCoversEveryField(t *testing.T) {
 		}
 	}
 }
+
+// M3934: a pacs.004 cannot state the surrounding spaces of an identifier.
+func TestSelectorMatchesAPaddedIdentifierWithoutItsSpaces(t *testing.T) {
+	settled := &SettledPayment{Sequence: 5, Day: 1, Transfer: Transfer{ID: "p", TransactionID: "T1  ", InstructionID: " I1", EndToEndID: "E 1  "}}
+	for selector, expected := range map[Selector]bool{
+		{TransactionID: "T1", InstructionID: "I1", EndToEndID: "E 1"}:      true,
+		{TransactionID: "T1  ", InstructionID: " I1", EndToEndID: "E 1  "}: true,
+		{TransactionID: "T"}:  false,
+		{InstructionID: "I2"}: false,
+		{EndToEndID: "E1"}:    false,
+	} {
+		selector.Sequence = settled.Sequence
+		if actual := selector.Matches(settled); actual != expected {
+			t.Errorf("Matches of %+v is %v, expected %v", selector, actual, expected)
+		}
+	}
+}

@@ -159,6 +159,11 @@ func isUnsetOrEqual[T comparable](expected, actual T) bool {
 	return expected == unset || expected == actual
 }
 
+// matchesIdentifier is isUnsetOrEqual that also accepts actual without the surrounding spaces, which the XML reader removes.
+func matchesIdentifier(expected, actual string) bool {
+	return isUnsetOrEqual(expected, actual) || expected == strings.TrimSpace(actual)
+}
+
 // Matches reports whether everything that the selector says is true of settled.
 func (s *Selector) Matches(settled *SettledPayment) bool {
 	expected, actual := s.getNormalized(), &settled.Transfer
@@ -172,8 +177,8 @@ func (s *Selector) Matches(settled *SettledPayment) bool {
 		identifiers := s.ListIdentifiers()
 		return len(identifiers) == 0 || slices.Contains(identifiers, actual.ID) || strings.EqualFold(s.UETR, actual.ID)
 	}
-	return isUnsetOrEqual(expected.UETR, actual.UETR) && isUnsetOrEqual(s.TransactionID, cmp.Or(actual.TransactionID, actual.ID)) &&
-		isUnsetOrEqual(s.InstructionID, actual.InstructionID) && isUnsetOrEqual(s.EndToEndID, actual.EndToEndID) &&
+	return isUnsetOrEqual(expected.UETR, actual.UETR) && matchesIdentifier(s.TransactionID, cmp.Or(actual.TransactionID, actual.ID)) &&
+		matchesIdentifier(s.InstructionID, actual.InstructionID) && matchesIdentifier(s.EndToEndID, actual.EndToEndID) &&
 		s.matchesDate(settled)
 }
 
