@@ -13,9 +13,19 @@ import (
 
 const keyCheckInterval = 250 * time.Millisecond
 
-// FindReplacementKey returns another key of a participant than the client's that the replicas accept, from the file of directory
-// with fileName or from its successor. It returns nil if there is none. It serves other packages of this module.
-func (c *Client) FindReplacementKey(ctx context.Context, directory *config.Directory, fileName string) (ed25519.PrivateKey, error) {
+// AdoptReplacementKey moves a participant's client to another key that the replicas accept, from the file of directory with
+// fileName or from its successor, and closes the sessions of the earlier key. It serves other packages of this module.
+func (c *Client) AdoptReplacementKey(ctx context.Context, directory *config.Directory, fileName string) (isReplaced bool, _ error) {
+	key, err := c.findReplacementKey(ctx, directory, fileName)
+	if key == nil {
+		return false, err
+	}
+	c.replaceKeyAndCloseSessions(key)
+	return key.Equal(c.GetPrivateKey()), nil
+}
+
+// findReplacementKey returns nil if there is no key for AdoptReplacementKey.
+func (c *Client) findReplacementKey(ctx context.Context, directory *config.Directory, fileName string) (ed25519.PrivateKey, error) {
 	keys, err := directory.ListKeyCandidates(fileName)
 	if err != nil {
 		return nil, err
@@ -41,10 +51,14 @@ func (c *Client) followParticipantKey(directory *config.Directory) {
 			c.lacksParticipantKey.Store(false)
 			continue
 		}
-		key, _ := c.FindReplacementKey(c.ctx, directory, config.ClientKeyFileName) // Calls report that there is no key.
-		for _, s := range c.replaceParticipantKey(key) {
-			s.Close()
-		}
+		key, _ := c.findReplacementKey(c.ctx, directory, config.ClientKeyFileName) // Calls report that there is no key.
+		c.replaceKeyAndCloseSessions(key)
+	}
+}
+
+func (c *Client) replaceKeyAndCloseSessions(key ed25519.PrivateKey) {
+	for _, s := range c.replaceParticipantKey(key) {
+		s.Close()
 	}
 }
 

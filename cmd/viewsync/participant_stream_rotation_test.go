@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"mirova.example/viewsync/internal/config"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
 
+// M3404
 func TestParticipantsStreamContinuesAcrossARotation(t *testing.T) {
 	c := startGovernedCluster(t, 0)
 	participant, _, payer := c.admitParticipants()
@@ -37,5 +37,5 @@ func TestParticipantsStreamContinuesAcrossARotation(t *testing.T) {
 	require.Equal(t, scanUntil("for opening"), true)
 	participant.runCommand("keys rotate")
 	requireOutcome(t, payer, participant.newTransferTo("later", payment.GenerateAccount(0, 4).ID, 1), payment.ReasonNone, false)
-	knownbug.ExpectFailure(t, "M3404", func(t testing.TB) { require.Equal(t, scanUntil("for later"), true) })
+	require.Equal(t, scanUntil("for later"), true)
 }

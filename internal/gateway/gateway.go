@@ -56,7 +56,7 @@ type Options struct {
 	OnOrdering func(query.Ordering)
 	// IsReplicaCaughtUp is set if a replica shares the process. After a start, the gateway leaves it the processors until then.
 	IsReplicaCaughtUp func() bool
-	// StopsForReplacedKey lets Run return ErrKeyReplaced. The Run of a participant always may.
+	// StopsForReplacedKey lets Run return ErrKeyReplaced. The Run of a participant never does.
 	StopsForReplacedKey bool
 	// StopsForRemoval lets Run return config.ErrMemberRemoved.
 	StopsForRemoval bool
@@ -164,6 +164,7 @@ func (g *Gateway) createParts(options *Options) (err error) {
 		Directory: directory.GetGatewayPath(), Identity: identity, DayLength: g.dayLength,
 		OutboxOptions: []outgoingindex.Option{
 			outgoingindex.WithKey(g.client.GetPrivateKey), outgoingindex.WithSource(g.checkpoints), outgoingindex.WithFormat1Import(directory.Settings.Gateway.TrustFormat1Outbox),
+			outgoingindex.WithProofAfterKeyChange(directory.IsParticipant()),
 		},
 		FindSnapshot: newSnapshotFinder(g.checkpoints.Service, checkpoint.PartOutbox), Revocations: &authenticator.Revocations, ListValidHashes: authenticator.ListValidHashes, CheckTokenFiles: authenticator.CheckLoadAge,
 		UncleanLiquidity: uncleanLiquidity, Predecessors: g.returns.Predecessors, LoadNextKey: g.loadNextKey,
@@ -199,7 +200,7 @@ func (g *Gateway) createIndexes(identity outgoingindex.Identity, genesisVersion 
 		Directory: filepath.Join(path, "incoming"), Identity: identity, Reader: g.reader, MaxOpenFiles: max(limits.OutboxFiles/8, 1),
 		IsDeferred: g.directory.Settings.Gateway.DeferIncomingIndex, StatementIndex: g.statements.Index, GetKey: g.client.GetPrivateKey,
 		Source: g.checkpoints, FindSnapshot: newSnapshotFinder(g.checkpoints.Service, checkpoint.PartIncoming), IsLoadingPaused: g.isOutboxLoadingFilters,
-		ConnectCheckpoints: g.connectFormerMember,
+		ConnectCheckpoints: g.connectFormerMember, ProvesAfterKeyChange: g.directory.IsParticipant(),
 	})
 	g.returns = returns.NewResolver(returns.Config{
 		Member: g.member, GenesisVersion: genesisVersion, Client: g.client, Reader: g.reader,
@@ -272,7 +273,10 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	go removeUnsignedIncomingIndex(g.directory, g.logger)
 	if g.reader.IsParticipant() {
-		group.Go(func() error { return g.watchParticipantKey(ctx) })
+		group.Go(func() error {
+			g.followParticipantKey(ctx)
+			return nil
+		})
 	} else {
 		go g.closeIdleDays(ctx)
 	}

@@ -21,9 +21,9 @@ const (
 var errKeyRefused = fmt.Errorf("%w: it has been replaced or suspended, or the member has left; put the current key into %s",
 	client.ErrKeyRefused, config.GatewayKeyFileName)
 
-// watchParticipantKey returns ErrKeyReplaced once the replicas accept another key of the directory in place of the
-// gateway's. A new gateway verifies the outbox against the ledger, whether a rotation or a vote has replaced the key.
-func (g *Gateway) watchParticipantKey(ctx context.Context) error {
+// followParticipantKey moves to another key of the directory once the replicas accept it in place of the gateway's, until ctx ends.
+// Nothing shows whether a rotation or a vote has replaced the key, so the indexes then prove what rests on the earlier one.
+func (g *Gateway) followParticipantKey(ctx context.Context) {
 	refused := g.health.Register("gateway_key_refused", health.Critical, keyProblemDelay)
 	defer refused.Report(nil)
 	for wait.Sleep(ctx, keyCheckInterval) == nil {
@@ -31,11 +31,9 @@ func (g *Gateway) watchParticipantKey(ctx context.Context) error {
 			refused.Report(nil)
 			continue
 		}
-		key, err := g.client.FindReplacementKey(ctx, g.directory, config.GatewayKeyFileName)
-		if key != nil {
-			return ErrKeyReplaced
+		isReplaced, err := g.client.AdoptReplacementKey(ctx, g.directory, config.GatewayKeyFileName)
+		if !isReplaced {
+			refused.Report(errors.Join(errKeyRefused, err))
 		}
-		refused.Report(errors.Join(errKeyRefused, err))
 	}
-	return nil
 }

@@ -5,10 +5,13 @@
 - **Fix.** Both commands share the flags, and `bench` ignores links.
 - **Tests.** `TestGatewayHasTheLogFlagsOfAReplica` and `TestLinksOfParticipantsAreNoWrongAnswer`.
 
-## Open: a rotation ends a participant's streams
+## A rotation ended a participant's streams
 
-`TestParticipantsStreamContinuesAcrossARotation` is expected to fail. The following was examined on paper only.
-
-A voter's gateway keeps running after a rotation, and restarts after a suspension, because its open outbox would sign with the new key what only the suspended key has vouched for.
-`Participant.Generations` does not record which of the two added a key, so a participant's gateway always restarts. A fix needs that mark in the replicated state, or must pass each open connection,
-with its cursor and a new check of its token, to the restarted gateway. Both must also let a stream wait while the replicas refuse the old key.
+- **Cause.** A voter's gateway keeps running after a rotation, and restarts after a suspension, because its open outbox would sign with the new key what only the suspended key has vouched for.
+  `Participant.Generations` does not record which of the two added a key, so a participant's gateway always restarted.
+- **Fix.** The gateway moves to the new key in place, as a participant's client does, and need not tell the two apart. Its outbox and incoming indexes treat every signature that they trusted at their opening
+  like that of a restored checkpoint: a change of the key makes them unusable, and they are opened again and proved. Content that the process has proved itself is kept. A stream waits while the replicas refuse the old key.
+- **Rejected.** A mark in the replicated state is a new encoding. Passing open connections to a restarted gateway needs a new check of each token. A next key file proves no rotation, and may exist for only milliseconds.
+- **Tests.** `TestParticipantsStreamContinuesAcrossARotation` was the expected failure, and `TestStoreThatProvesAfterAKeyChangeGivesTheNewKeyNothing` is new.
+  `TestParticipantLogsNoProblemOfTheGatewayThatARotationEnded` required the restart. It is now `TestParticipantsGatewayProvesItsOutboxAfterARotationWithoutARestart`, with the same load and times.
+- **Cost.** The commits of the outbox's last second are read from history again.

@@ -48,6 +48,8 @@ type Config struct {
 	MaxOpenFiles   int
 	// GetKey returns the gateway key.
 	GetKey func() ed25519.PrivateKey
+	// ProvesAfterKeyChange is that of recordstore.Options.
+	ProvesAfterKeyChange bool
 	// IsDeferred keeps Run from creating the index before the first lookup.
 	IsDeferred bool
 	// Source, FindSnapshot and IsLoadingPaused connect the index to checkpoints. They may be nil.
@@ -244,6 +246,7 @@ func (x *Index) getOptions() recordstore.Options {
 	options.GetKey, options.Purpose, options.Source, options.IsLoadingPaused = x.GetKey, "incoming", x.Source, x.IsLoadingPaused
 	options.FileSystem, options.ReadErrorTimeout = x.FileSystem, x.readErrorTimeout
 	options.IsReadRarely = true
+	options.ProvesAfterKeyChange = x.ProvesAfterKeyChange
 	return options
 }
 

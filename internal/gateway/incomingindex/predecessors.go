@@ -105,7 +105,8 @@ func (p *Predecessors) AddResult(encoded []byte) error {
 	}
 	config := Config{
 		Directory: fmt.Sprint(p.config.Directory, "-", member), Identity: p.config.Identity, Reader: p.config.Reader, GetKey: p.config.GetKey, Opener: p.config.Opener,
-		StatementIndex: statement.NewEmptyIndex(member), MaxOpenFiles: 1,
+		ProvesAfterKeyChange: p.config.ProvesAfterKeyChange,
+		StatementIndex:       statement.NewEmptyIndex(member), MaxOpenFiles: 1,
 		// The ledger names the last block of a participant, which no epoch retires.
 		retirement: cmp.Or(protocol.Sequence(result.LastSequence), findRetirement(p.config.Reader.GetEpochs(), member)),
 	}

@@ -24,6 +24,11 @@ func WithKey(getKey func() ed25519.PrivateKey) Option {
 	return func(o *Outbox) { o.options.GetKey = getKey }
 }
 
+// WithProofAfterKeyChange sets recordstore.Options.ProvesAfterKeyChange.
+func WithProofAfterKeyChange(isRequired bool) Option {
+	return func(o *Outbox) { o.options.ProvesAfterKeyChange = isRequired }
+}
+
 // WithFileSystem keeps the records and their index in fileSystem.
 func WithFileSystem(fileSystem storage.FileSystem) Option {
 	return func(o *Outbox) { o.options.FileSystem = fileSystem }

@@ -53,7 +53,7 @@ func (s *Store) TakeSnapshot() (*Snapshot, error) {
 	}
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
-	snapshot := &Snapshot{RestoreKey: s.getRestoreKey(), manifest: s.manifest, store: s, files: map[string]*pagefile.File{}}
+	snapshot := &Snapshot{RestoreKey: s.getTrustedSigner().key, manifest: s.manifest, store: s, files: map[string]*pagefile.File{}}
 	snapshot.HasAddedKeys = s.getKeySet() == keySetComplete
 	for name := range s.manifest.descriptions {
 		snapshot.files[name] = s.getFile(name)

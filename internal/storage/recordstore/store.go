@@ -72,6 +72,9 @@ type Options struct {
 	MaxOpenFiles int
 	// GetKey returns the key that signs manifests, and the only one whose signature is trusted. It may be nil.
 	GetKey func() ed25519.PrivateKey
+	// ProvesAfterKeyChange treats a store that Open has trusted for its signature like a restored one: a change of the key makes
+	// it unusable. It is for an owner that cannot tell a rotation from the replacement of a suspended key.
+	ProvesAfterKeyChange bool
 	// Purpose distinguishes the stores of one key.
 	Purpose string
 	// Source, unless it is nil, supplies the pages that are missing or damaged.

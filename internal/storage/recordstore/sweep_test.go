@@ -229,3 +229,30 @@ func TestBothFiltersPassFewAbsentHashes(t *testing.T) {
 		t.Errorf("%d of 100000 absent hashes passed, expected at most 1500", passedCount)
 	}
 }
+
+func TestStoreThatProvesAfterAKeyChangeGivesTheNewKeyNothing(t *testing.T) {
+	fileSystem, _, _ := newSweptStore(t)
+	options, getKey := newSignedOptions(fileSystem, nil), newKeyGetter(1)
+	options.GetKey = func() ed25519.PrivateKey { return getKey() }
+	options.ProvesAfterKeyChange = true
+	openStore := func() *Store {
+		s, err := Open(t.Context(), "", options)
+		require.NoError(t, err)
+		return s
+	}
+	require.NoError(t, openStore().Close())
+	s := openStore()
+	require.Equal(t, s.IsTrusted(), true)
+	getKey = newKeyGetter(2)
+	require.Equal(t, errors.Is(s.GetFailure(), ErrUnusable), true)
+	_ = s.Close() // It repeats the failure.
+	s = openStore()
+	require.Equal(t, s.IsTrusted(), false)
+	// Content that the owner has proved itself passes to the next key.
+	s.MarkTrusted()
+	getKey = newKeyGetter(3)
+	require.NoError(t, s.Close())
+	s = openStore()
+	require.Equal(t, s.IsTrusted(), true)
+	require.NoError(t, s.Close())
+}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 )
 
-var errKeyRotated = fmt.Errorf("%w: it comes from a checkpoint whose key has been rotated, and must be proved", ErrUnusable)
+var errKeyRotated = fmt.Errorf("%w: it rests on the signature of a key that has been replaced, and must be proved", ErrUnusable)
 
 // provenance is what the signature of a manifest states about the content. It is a part of the signature's context.
 type provenance string
@@ -107,19 +107,20 @@ func (s *Store) HasUnprovedSignature() bool {
 	return s.initialSigner.key != nil && s.initialSigner.provenance == provenanceUnproved
 }
 
-// getRestoreKey returns the key of the checkpoint that the store comes from, or nil if its content depends on none.
-func (s *Store) getRestoreKey() ed25519.PrivateKey {
+// getTrustedSigner returns the signer on whose signature the content depends, or the zero value if there is none.
+func (s *Store) getTrustedSigner() signer {
 	if marked := s.restoreSigner.Load(); marked != nil {
-		return marked.key
+		return *marked
 	}
-	if s.initialSigner.provenance != provenanceRestored {
-		return nil
+	origin := s.initialSigner.provenance
+	if origin == provenanceRestored || origin == provenanceProved && s.options.ProvesAfterKeyChange {
+		return s.initialSigner
 	}
-	return s.initialSigner.key
+	return signer{}
 }
 
 func (s *Store) isRestoreKeyRotated() bool {
-	key := s.getRestoreKey()
+	key := s.getTrustedSigner().key
 	return key != nil && !key.Equal(s.options.getKey())
 }
 
@@ -136,8 +137,8 @@ func (s *Store) getSigner() signer {
 	if !s.isTrusted.Load() {
 		return s.initialSigner
 	}
-	if key := s.getRestoreKey(); key != nil {
-		return signer{key, provenanceRestored, s.getKeySet()}
+	if trusted := s.getTrustedSigner(); trusted.key != nil {
+		return signer{trusted.key, trusted.provenance, s.getKeySet()}
 	}
 	return signer{s.options.getKey(), provenanceProved, s.getKeySet()}
 }

@@ -78,14 +78,8 @@ func (g *Group) openGateway(participantIndex int) (*gateway.Gateway, error) {
 	return gateway.Listen(directory, gateway.Options{Logger: logger, Health: health.NewRegistry(logger)})
 }
 
-// runGateway starts the gateway again after each change of its key.
 func (g *Group) runGateway(ctx context.Context, participantIndex int, bound *gateway.Gateway) error {
 	err := bound.Run(ctx)
-	for errors.Is(err, gateway.ErrKeyReplaced) {
-		if bound, err = g.openGateway(participantIndex); err == nil {
-			err = bound.Run(ctx)
-		}
-	}
 	if err != nil && ctx.Err() == nil {
 		fmt.Printf("the gateway of participant %d has ended: %v\n", g.Cluster.Participants[participantIndex].ID, err)
 	}

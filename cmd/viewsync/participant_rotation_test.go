@@ -14,7 +14,7 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
-func TestParticipantLogsNoProblemOfTheGatewayThatARotationEnded(t *testing.T) {
+func TestParticipantsGatewayProvesItsOutboxAfterARotationWithoutARestart(t *testing.T) {
 	// The gateway reports gateway_cannot_pay after 3 s.
 	const observationTime = 4 * time.Second
 	c := startGovernedCluster(t, 0)
@@ -29,7 +29,7 @@ func TestParticipantLogsNoProblemOfTheGatewayThatARotationEnded(t *testing.T) {
 	defer func() { _ = errors.Join(command.Process.Kill(), command.Wait()) }() // Wait reports the signal.
 
 	requireOutcome(t, first.Client, second.newTransferTo("before", first.account, 1), payment.ReasonNone, false)
-	// Only a session with requests fails before the restart.
+	// Only a session with requests fails before the gateway has the new key.
 	loadContext, stopLoad := context.WithCancel(newTestContext(t))
 	defer stopLoad()
 	go func() {
@@ -42,8 +42,9 @@ func TestParticipantLogsNoProblemOfTheGatewayThatARotationEnded(t *testing.T) {
 	stopLoad()
 	log, err := os.ReadFile(logFile.Name())
 	require.NoError(t, err)
-	_, afterRestart, hasRestarted := strings.Cut(string(log), "gateway is starting again")
-	if !hasRestarted || strings.Contains(afterRestart, "gateway_cannot_pay") {
-		t.Errorf("the log is %s, expected a restart without gateway_cannot_pay", log)
+	_, afterRotation, isVerified := strings.Cut(string(log), "gateway is verifying an outbox that its key has not signed")
+	if !isVerified || strings.Contains(afterRotation, "gateway_cannot_pay") || strings.Count(string(log), "gateway listening") != 1 {
+		t.Errorf("the log is %s, expected one start and a proof of the outbox, without gateway_cannot_pay", log)
 	}
+	requireOutcome(t, first.Client, second.newTransferTo("before", first.account, 1), payment.ReasonNone, true)
 }
