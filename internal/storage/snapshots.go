@@ -63,7 +63,11 @@ type savedManifest struct {
 // getManifestName returns a file name that sorts by sequence.
 func getManifestName(manifest *protocol.Manifest) string {
 	checkpoint := manifest.Checkpoint()
-	return fmt.Sprintf("%s/%020d-%x%s", snapshotDirectory, checkpoint.Sequence, checkpoint.Root[:8], manifestSuffix)
+	return fmt.Sprintf("%s-%x%s", getManifestPrefix(checkpoint.Sequence), checkpoint.Root[:8], manifestSuffix)
+}
+
+func getManifestPrefix(sequence protocol.Sequence) string {
+	return fmt.Sprintf("%s/%020d", snapshotDirectory, sequence)
 }
 
 func loadSnapshots(fileSystem FileSystem, cluster clusterTag) (*Snapshots, error) {
@@ -229,11 +233,11 @@ func (s *Snapshots) listEntries() []chunkEntry {
 
 func compareSlots(a, b chunkEntry) int { return cmp.Compare(a.slot, b.slot) }
 
-// ListDamage describes the damaged manifests that a read-only store found.
-func (s *Snapshots) ListDamage() []string {
+// ListDamage describes the damaged manifests of the blocks from first on that a read-only store found.
+func (s *Snapshots) ListDamage(first protocol.Sequence) []string {
 	var damage []string
 	for _, name := range slices.Concat(s.staleFiles, s.unreadableFiles) {
-		if !strings.HasSuffix(name, temporarySuffix) {
+		if !strings.HasSuffix(name, temporarySuffix) && (first == 0 || name >= getManifestPrefix(first)) {
 			damage = append(damage, name+" does not match its hash")
 		}
 	}

@@ -108,3 +108,42 @@ func TestGapAfterTheNewestSnapshotFailsEveryAudit(t *testing.T) {
 	_, err := replica.ToAudit().VerifyAfterGaps(t.Context(), &chaintest.Application{})
 	require.ErrorIs(t, err, storage.ErrNotFound)
 }
+
+func TestExportIgnoresADamagedSnapshotThatItCanDoWithout(t *testing.T) {
+	chain := chaintest.NewStandard(t, 1)
+	getChunk := func(sequence int) []byte { return chain.Chunks[chain.GetStep(sequence).Manifest.Chunks[0].Hash] }
+	getManifest := func(sequence int) []byte { return protocol.Encode(chain.GetStep(sequence).Manifest) }
+	for name, test := range map[string]struct {
+		skippedCount int
+		damaged      [][]byte
+		isReadable   bool
+	}{
+		"chunks beside the whole log":    {0, [][]byte{getChunk(40), getChunk(45)}, true},
+		"manifests beside the whole log": {0, [][]byte{getManifest(40), getManifest(45)}, true},
+		"older chunk after a gap":        {24, [][]byte{getChunk(40)}, true},
+		"older manifest after a gap":     {24, [][]byte{getManifest(40)}, true},
+		"newer chunk after a gap":        {24, [][]byte{getChunk(45)}, true},
+		"both chunks after a gap":        {24, [][]byte{getChunk(40), getChunk(45)}, false},
+		"both manifests after a gap":     {24, [][]byte{getManifest(40), getManifest(45)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replica := chain.StartReplica(t, chain.Steps[test.skippedCount:])
+			for _, target := range test.damaged {
+				chaintest.FlipBitIn(t, replica.Disk, target)
+			}
+			_, err := replica.StopAndVerify(t)
+			require.Equal(t, err != nil, true)
+			audited, reportedCount := replica.ToAudit(), 0
+			audited.OnExecuted = func(block *protocol.FullBlock, results protocol.BlockResults) error {
+				reportedCount++
+				require.Equal(t, string(results.Data), string(chain.GetStep(int(block.Block.Sequence)).Results.Data))
+				return nil
+			}
+			_, err = audited.VerifyAfterGaps(t.Context(), &chaintest.Application{})
+			require.Equal(t, err == nil, test.isReadable)
+			if test.isReadable {
+				require.Equal(t, reportedCount, len(chain.Steps)-test.skippedCount)
+			}
+		})
+	}
+}

@@ -133,7 +133,8 @@ func (r *Replica) VerifyReplica(ctx context.Context, app application.Application
 	return report, err
 }
 
-// VerifyAfterGaps is like VerifyReplica, but starts after the last gap that a snapshot covers.
+// VerifyAfterGaps is like VerifyReplica, but starts after the last gap that a snapshot covers, and ignores the damage of
+// a snapshot that it can do without.
 func (r *Replica) VerifyAfterGaps(ctx context.Context, app application.Application) (*Report, error) {
 	partial := *r
 	partial.allowsGaps, partial.SkipsArchivedGaps = true, true
@@ -141,7 +142,17 @@ func (r *Replica) VerifyAfterGaps(ctx context.Context, app application.Applicati
 }
 
 func (r *Replica) verifyStore(ctx context.Context, app application.Application, store *storage.Store, recovery *storage.Recovery) (*Report, error) {
-	if damage := slices.Concat(recovery.Damage, store.Snapshots().ListDamage()); len(damage) > 0 {
+	// A backfill after a transfer stores blocks above the last commit.
+	last, manifests := max(recovery.LastCommitted, store.ListBlockRanges().Max()), store.Snapshots().ListManifests()
+	if len(manifests) > 0 {
+		last = max(last, manifests[0].Block.Sequence)
+	}
+	// Without the manifest of a later block, an export would end early.
+	var firstRequiredManifest protocol.Sequence
+	if r.allowsGaps {
+		firstRequiredManifest = last + 1
+	}
+	if damage := slices.Concat(recovery.Damage, store.Snapshots().ListDamage(firstRequiredManifest)); len(damage) > 0 {
 		return nil, fmt.Errorf("%w: %s", storage.ErrDamaged, damage[0])
 	}
 	if !recovery.Intact && recovery.LastCommitted == 0 {
@@ -154,11 +165,6 @@ func (r *Replica) verifyStore(ctx context.Context, app application.Application, 
 	chain.allowsMissingResults = r.allowsMissingResults
 	if r.SkipsArchivedGaps {
 		chain.archivedGaps = store.ListGaps(chain.archived.Ranges.Max()).Intersect(chain.archived.Ranges)
-	}
-	// A backfill after a transfer stores blocks above the last commit.
-	last, manifests := max(recovery.LastCommitted, store.ListBlockRanges().Max()), store.Snapshots().ListManifests()
-	if len(manifests) > 0 {
-		last = max(last, manifests[0].Block.Sequence)
 	}
 	audit := &verification{replica: r, machine: commit.NewMachine(r.Committee, app), snapshots: store.Snapshots(), manifests: manifests}
 	first, err := r.findFirstSequence(store, chain.archived.Ranges)
@@ -263,11 +269,15 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 	return &v.report, nil
 }
 
-// restoreOldestSnapshot loads the oldest snapshot that needs no block before first, if there is one.
+// restoreOldestSnapshot loads the oldest snapshot that needs no block before first, if there is one. With allowsGaps, it
+// discards a damaged one that has a successor.
 func (v *verification) restoreOldestSnapshot(first protocol.Sequence) error {
-	for _, manifest := range v.manifests {
-		if manifest.Block.Sequence >= first-1 {
+	for index, manifest := range slices.Backward(v.manifests) {
+		isUsable := manifest.Block.Sequence >= first-1 && (!v.replica.allowsGaps || index == 0 || v.checkChunks(manifest) == nil)
+		if isUsable {
 			v.restored = manifest
+			v.manifests = v.manifests[:index+1]
+			break
 		}
 	}
 	if v.restored == nil {
@@ -355,6 +365,13 @@ func (v *verification) verifySnapshot(manifest *protocol.Manifest, at *entry) er
 	if !slices.Equal(manifest.Chunks, chunks) || !slices.Equal(manifest.Lanes, v.machine.NewManifest().Lanes) {
 		return errors.New("state differs from the one that executing the blocks gives")
 	}
+	if v.replica.allowsGaps {
+		return nil
+	}
+	return v.checkChunks(manifest)
+}
+
+func (v *verification) checkChunks(manifest *protocol.Manifest) error {
 	for _, chunk := range manifest.Chunks {
 		if _, err := v.snapshots.ReadChunk(chunk.Hash); err != nil {
 			return err
