@@ -46,21 +46,35 @@ func (m *Monitor) reportOfflineHistory(ctx context.Context) {
 	}
 }
 
-// probeHistory omits FindOfflineBlock while a checkpoint would survive the disk.
+// probeHistory believes that a further block is offline only after a second search. A read also fails if the replicas
+// become unreachable or busy during it, and each search begins with a query that fails while they are.
 func (m *Monitor) probeHistory(ctx context.Context) error {
-	predecessorSequence, err := m.FindOfflinePredecessorBlock(ctx)
+	own, predecessor, err := m.findOfflineBlocks(ctx)
+	isNew := own != 0 && own != m.offlineSequence.Load() || predecessor != 0 && predecessor != m.offlinePredecessorSequence.Load()
+	if err == nil && isNew {
+		own, predecessor, err = m.findOfflineBlocks(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	m.offlinePredecessorSequence.Store(uint64(predecessorSequence))
+	m.offlineSequence.Store(own)
+	m.offlinePredecessorSequence.Store(predecessor)
+	m.hasProbed.Store(true)
+	return nil
+}
+
+// findOfflineBlocks keeps the latest result of FindOfflineBlock while a checkpoint would survive the disk.
+func (m *Monitor) findOfflineBlocks(ctx context.Context) (own, predecessor uint64, _ error) {
+	predecessorSequence, err := m.FindOfflinePredecessorBlock(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	own = m.offlineSequence.Load()
 	if m.EstimateDiskLoss().RecoverySource == SourceHistory {
-		m.offlineSequence.Store(uint64(m.FindOfflineBlock(ctx)))
+		own = uint64(m.FindOfflineBlock(ctx))
 	}
 	// A probe that ctx has ended finds no block.
-	if ctx.Err() == nil {
-		m.hasProbed.Store(true)
-	}
-	return ctx.Err()
+	return own, uint64(predecessorSequence), ctx.Err()
 }
 
 func (m *Monitor) checkOfflineHistory() error {

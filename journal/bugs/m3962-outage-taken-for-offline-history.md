@@ -1,0 +1,8 @@
+# M3962: an outage raised `gateway_recovery_history_offline`
+
+- **Found by** a reading of the code, as a lead.
+- **Symptom.** If the replicas became unreachable or busy during the probe of history, the gateway named an offline block, and `status --can-replace-disk` failed, until the next checkpoint interval.
+- **Cause.** Every failed read counted as an offline block. A replica's refusal is only text, so the reader cannot tell its cause.
+- **Fix.** A newly found block is searched for a second time. Each search begins with a query of f+1 replicas, and has no verdict if that fails. A participant's search has no such query, so two failed reads in a row still count there.
+- **Test.** `TestReadThatAnOutageHasEndedNamesNoOfflineBlock`. The tests of true offline blocks are unchanged.
+- **Cost.** The first report of a former member's offline block comes 10 s later.
