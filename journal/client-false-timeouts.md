@@ -28,4 +28,6 @@ With both changes, no request of an instant load went through another replica. B
 proof was rare, and the busiest firm's five timeouts had doubled its penalty to 16 s. What tells a faulty origin from a slow cluster is that it fails again at once. So eight rounds in time through the member's replica reset
 its doubling and make its next timeout cost 1 s, and a second timeout in a row costs 30 s. The proof also applies after a second late request. This step has run only in the model and the simulator.
 
-**What remains.** Two late requests in a slow cluster can still move a session for 15 s. A faulty own replica can have itself cleared, by releasing its requests at the timeout or by working for eight rounds. It then delays its own member by about one timeout each time.
+**What remains.** Two late requests in a slow cluster can still move a session for 15 s, which costs a hop and no answer. In the model, that happened in 18 of 220 slow periods of a sparse session: those that
+covered exactly two requests and ended at once. It never happened in 240 that faded out. The session sees the same as behind a slow origin. Giving the member's replica a second turn after 1 s removed all 18, but a slow origin
+then delayed two more requests, by 20 to 25 ms, which failed `TestSlowOriginIsLeftAfterTwoLateRequests`. That change was left out. A faulty own replica can have itself cleared, by releasing its requests at the timeout or by working for eight rounds. It then delays its own member by about one timeout each time.
