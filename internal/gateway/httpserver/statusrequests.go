@@ -110,7 +110,12 @@ func (s *Server) findRequestedPayments(ctx context.Context, x *exchange, request
 	}
 	term := x.route.Term
 	matches, err = term.FindTransaction(ctx, stated.TransactionID, func(record *outgoingindex.Record) bool {
-		return stated.UETR == "" || dispatch.DecodeTransfer(record).UETR == ""
+		if stated.UETR == "" {
+			return true
+		}
+		// A payment with the stated UETR may have executed since the search for that.
+		uetr := dispatch.DecodeTransfer(record).UETR
+		return uetr == "" || uetr == stated.UETR && !request.NamesReturn()
 	})
 	isPending := matches.IsPending
 	if err == nil && len(matches.Records) == 1 && matches.Records[0].IsReserved() {
