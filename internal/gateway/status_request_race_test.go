@@ -26,10 +26,13 @@ func TestStatusRequestFindsAPaymentThatExecutesBetweenItsSearches(t *testing.T) 
 		}
 		return executeAndReply
 	})
-	responses := make(chan *http.Response, 1)
+	reports := make(chan string, 1)
 	go func() {
+		defer close(reports)
 		request := formatStatusRequestOf("json", transactionElement+formatElement(isoUETR, "OrgnlUETR"))
-		responses <- payer.sendRequest(http.MethodPost, api.ISO20022Path, request)
+		response := payer.sendRequest(http.MethodPost, api.ISO20022Path, request)
+		defer response.Body.Close()
+		reports <- summarizeReport(t, payer.readValidResponse(response))
 	}()
 	require.WaitUntil(t, time.Minute, "the second lookup record has arrived", func() bool { return cluster.countRequests(payment.KindRefusal) >= 2 })
 	submitted := newPaymentOfTransaction("json", "1")
@@ -39,7 +42,5 @@ func TestStatusRequestFindsAPaymentThatExecutesBetweenItsSearches(t *testing.T) 
 	cluster.setScript(nil)
 	cluster.releaseWithheld()
 	require.Equal(t, waitForOutcome().Status, payment.StatusSettled)
-	response := <-responses
-	defer response.Body.Close()
-	require.Equal(t, summarizeReport(t, payer.readValidResponse(response)), "tx ACSC")
+	require.Equal(t, <-reports, "tx ACSC")
 }

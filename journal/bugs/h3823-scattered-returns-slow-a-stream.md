@@ -19,3 +19,5 @@
 
 **What remains.** A page costs one read for each distinct frame that its returns name. A payer with many millions of payments in its index has enough frames for each return of a page to name another one,
 which costs about a millisecond for each return, as before. The same holds for originals in distinct blocks that the index lacks. Concurrent reads were not tried.
+A frame is authenticated as a whole, so a smaller read needs a new format of the index.
+`TestOriginalInAFrameOfItsOwnCostsASmallRead` counts the bytes for each original, and is expected to fail.

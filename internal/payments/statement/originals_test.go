@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -21,13 +22,7 @@ func testScatteredReturns(t *testing.T) {
 	const blockCount, blockSize, returnsPerBlock = 20, 500, 10
 	h := newHistory(t)
 	firstSequence := uint64(h.GetLastSequence()) + 1
-	for block := range blockCount {
-		transfers := make([]payment.Transfer, blockSize)
-		for index := range transfers {
-			transfers[index] = newTransfer(fmt.Sprintf("p%d-%d", block, index), 0, 1, 2)
-		}
-		h.appendTransfers(0, transfers...)
-	}
+	h.appendNumberedTransfers(blockCount, blockSize)
 	costBefore := h.measureStatementCosts(func(string) {})
 
 	// Consecutive returns name different blocks, and mostly different frames.
@@ -57,6 +52,41 @@ func testScatteredReturns(t *testing.T) {
 	t.Logf("without returns: %+v, with returns: %+v", costBefore, cost)
 	if cost.indexSize > 5*costBefore.indexSize || cost.blockCount > 5*costBefore.blockCount {
 		t.Errorf("a statement with %d returns costs %+v, expected at most 5 times %+v", len(returns), cost, costBefore)
+	}
+}
+
+// Each return of a page names another frame, as it does among many millions of payments.
+func TestOriginalInAFrameOfItsOwnCostsASmallRead(t *testing.T) {
+	const blockCount, blockSize, maxReadSize = 4, 4000, 32 << 10
+	h := newHistory(t)
+	firstSequence := uint64(h.GetLastSequence()) + 1
+	h.appendNumberedTransfers(blockCount, blockSize)
+	source := h.newSource(0)
+	source.Index = h.indexers[0].index
+	originals := source.newOriginalReader()
+	cost := h.measureCost(func() {
+		for block := range uint64(blockCount) {
+			original, err := originals.readOriginal(t.Context(), payment.Position{Sequence: firstSequence + block, Index: 7})
+			require.NoError(t, err)
+			require.Equal(t, original.id, fmt.Sprintf("p%d-7", block))
+		}
+	})
+	require.Equal(t, cost.blockCount < blockCount, true)
+	knownbug.ExpectFailure(t, "H3823", func(t testing.TB) {
+		if readSize := cost.indexSize / blockCount; readSize > maxReadSize {
+			t.Errorf("an original costs a read of %d bytes, expected at most %d", readSize, maxReadSize)
+		}
+	})
+}
+
+// appendNumberedTransfers gives the payment at index of the block with offset block the ID "pBLOCK-INDEX".
+func (h *history) appendNumberedTransfers(blockCount, blockSize int) {
+	for block := range blockCount {
+		transfers := make([]payment.Transfer, blockSize)
+		for index := range transfers {
+			transfers[index] = newTransfer(fmt.Sprintf("p%d-%d", block, index), 0, 1, 2)
+		}
+		h.appendTransfers(0, transfers...)
 	}
 }
 
