@@ -21,3 +21,6 @@ The second now sends a payment first, since the ledger has no address before tha
 
 **What remains.** Nothing lists the standbys and the gateways that have not paid yet, so they are not asked. Neither is a gateway of v0.5.0 or one that the command cannot reach, nor any gateway if the directory lacks `gateway.key`.
 The rotation then proceeds, because a dead gateway must not prevent it.
+
+**A second look, on paper.** A standby probes the paying gateway, which could pass its state on to `keys rotate`. The probe would need a new field, and the only existing one, whether the standby is up to date, cannot refuse a rotation,
+since a lagging standby must not. A gateway of a member that has not paid has left its address nowhere, so no command can find it.

@@ -16,4 +16,11 @@
 
 The gateway cannot tell nginx from those clients, so both would trade an error for a wrong answer.
 
+Two more were examined on paper:
+
+| Option | Why not |
+|---|---|
+| Keep counting after nginx has given up, and give a retry the known size | The first request still gets 504. The open day's statement has another size at each request, and a closed day's can differ in its `unchecked` returns |
+| Answer with `X-Accel-Redirect` before the timeout, so that nginx asks again | The gateway does not know the path under which nginx serves it, and other clients would get an error where they now only wait |
+
 **Test.** `TestStatementOverTLSAndHTTP10BeginsWithinTheReadTimeoutOfNginx`, an expected failure.

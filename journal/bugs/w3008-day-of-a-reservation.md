@@ -40,3 +40,4 @@ A second review looked for a rebuild without that day, on paper. No payment goes
 | Take the payment from its decision, which repeats the transfer and is within the window | No digest covers decisions, so nothing would prove that the gateway has found all of them. An outbox and its checkpoints would also have to be valid with a partial partition, which a gateway of v0.5.0 discards as damaged |
 | Repeat the transfer in the outcome record, which is in the decision's partition | That is a new encoding. It is the clean fix, for a protocol version that refuses gateways of v0.5.0, and would replace the retention |
 | Order a cancellation of the payment on the day of the decision, to hold its ID there | A gateway would then report a settled payment as cancelled |
+| Pay without the retained partition, and answer 503 only to lookups that find nothing | Its dates are refused as `expired_date`, so nothing would pay twice. But each proof, copy and checkpoint of an outbox assumes that it has every partition from the member's cutoff on, and a standby of v0.5.0 would still wait. Examined on paper |
