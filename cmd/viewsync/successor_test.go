@@ -65,3 +65,19 @@ func TestParticipantMovesToAReplicaWithoutPayingTwice(t *testing.T) {
 	require.Equal(t, len(unread), 1)
 	require.Equal(t, unread[0].ID, "unread")
 }
+
+// M3921
+func TestSuccessorWithTheSameIDRepeatsAPaymentDirectlyAfterTheMotion(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	former, payee, voter := c.admitParticipants()
+	inherited, own := payee.newTransferTo("shared", former.account, 100), payee.newTransferTo("shared", payment.GenerateAccount(0, 4).ID, 1)
+	// The resend then needs no handover of a key.
+	inherited.Reference = ""
+	first := requireOutcome(t, former.Client, inherited, payment.ReasonNone, false)
+	requireOutcome(t, voter, own, payment.ReasonNone, false)
+	c.decideProposal("remove 1024", 0, 1, 2)
+	// A new epoch may end the paying session, and the gateway must hold it at the motion.
+	requireOutcome(t, voter, payee.newTransferTo("later", own.Debtor, 1), payment.ReasonNone, false)
+	c.decideProposal("motion reassign-accounts 1024 0", 1, 2, 3)
+	require.Equal(t, requireOutcome(t, voter, inherited, payment.ReasonNone, true).Sequence, first.Sequence)
+}

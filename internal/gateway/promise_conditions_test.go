@@ -45,16 +45,18 @@ func TestCancellationOfVersion5HoldsItsIDAfterTheWindow(t *testing.T) {
 	knownbug.ExpectFailure(t, "W2002", func(t testing.TB) { requireNoNewSettlement(t, outcome) })
 }
 
-func TestAgentCannotEmptyAnAccountWithoutItsOwner(t *testing.T) {
+func TestOnlyTheAgentDefundsAnotherMembersAccountUnlessItsOwnerHasBlockedIt(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	agent, owner := cluster.startPayer(), cluster.startGateway(1)
-	defundAccount := func(id string, account int) api.Outcome {
-		defunding := api.Payment{Purpose: "defunding", ID: id, Debtor: getAccountID(account), Amount: "10000000.00"}
-		return callEndpoint[api.Outcome](agent, http.MethodPost, api.LiquidityPath, defunding, http.StatusOK)
+	defundAccount := func(signer *caller, id string, expectedStatus int) string {
+		defunding := api.Payment{Purpose: "defunding", ID: id, Debtor: getAccountID(1), Amount: "10000000.00"}
+		outcome := callEndpoint[api.Outcome](signer, http.MethodPost, api.LiquidityPath, defunding, expectedStatus)
+		return outcome.Status + " " + outcome.Reason + " " + owner.getBalance(getAccountID(1))
 	}
 	cluster.nameAgent("0")
-	require.Equal(t, defundAccount("own", 0).Status, payment.StatusSettled)
-	defundAccount("foreign", 1)
-	balance := owner.getBalance(getAccountID(1))
-	knownbug.ExpectFailure(t, "W3017", func(t testing.TB) { require.Equal(t, balance, "10000000.00") })
+	require.Equal(t, defundAccount(cluster.startGateway(2), "third-member", http.StatusConflict), "rejected not_authorized 10000000.00")
+	owner.sendStatusChange(getAccountID(1), newStatusChange("debits_blocked"))
+	require.Equal(t, defundAccount(agent, "blocked", http.StatusOK), "rejected account_blocked 10000000.00")
+	owner.sendStatusChange(getAccountID(1), newStatusChange("open"))
+	require.Equal(t, defundAccount(agent, "withdrawal", http.StatusOK), "settled  0.00")
 }

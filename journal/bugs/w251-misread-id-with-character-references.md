@@ -46,7 +46,7 @@ The saved ID must be garbled (H3821), and its length bounds that search. After 5
 
 **Cost.** Only in a cluster that began before version 4: that scan, and memory for those IDs.
 
-**What remains.** If `submit` of v0.3.0 or earlier has sent the file after the activation of version 5, only one encoding is covered, without character references. A predecessor's garbled IDs are not searched.
+**What remains.** If `submit` of v0.3.0 or earlier has sent the file after the activation of version 5, only one encoding is covered, without character references. The same holds for a predecessor's garbled IDs.
 
 **Tests.** `internal/gateway/misread_test.go`, whose mixed encodings were expected to fail. That ID is now saved under version 1, as the release that garbled it would have done.
 `TestIDThatTwoEncodingsGarbledAtALaterGatewayDoesNotPayAgain` has the original case, and passes because no epoch of its cluster shows version 5.
@@ -56,3 +56,14 @@ The saved ID must be garbled (H3821), and its length bounds that search. After 5
 
 It holds for an exact answer. What remains is not covered by it, since the refusal that is used for earlier records would work for both cases. One needs a scan of the records of version 5 and later, which are unbounded, and the other a scan of each
 predecessor's index. Both are fixes that are left, for a file that `submit` of v0.3.0 or earlier has paid.
+
+## Predecessors and later records
+
+**Fix.** The gateway now also probes the indexes of its member's predecessors for the spellings, and a pacs.008 that shows its own misreading is compared with them too. The cost is one more probe of each spelling in each index.
+Test: `TestIDThatAPredecessorSavedGarbledDoesNotPayAgain`.
+
+**The later records can exist.** On four real replicas that v0.3.0 had started, its `submit` still paid a file under protocol version 6, although the manual has the operator replace it. That of v0.2.0 and v0.1.0 refused that cluster's file.
+
+**Failed attempt.** A scan of the whole outbox took 0.68 s of CPU time for 2 million cached records. At that rate, a window of 7 days at 1,000 payments a second takes 3.4 minutes, and a restored outbox must first be downloaded.
+Every payment from a file with a non-ASCII ID would wait that long after each change of the paying gateway, for ever. Without the wait, the resent file that starts the scan pays before it ends. A key for such IDs in the outbox's index
+would be missing from each record that v0.5.0 has indexed. A predecessor's index of undated payments has its early records last, so its scan has the same cost. None of these was kept.

@@ -7,9 +7,9 @@ One half of one case is fixed. For the rest, "tried" mostly means that the optio
 |---|---|---|
 | A dated ID pays again after the window (W2001) | No fix with bounded storage | `TestDatedIDDoesNotPayAgainAfterTheWindow` |
 | A copy without a fencing token passes a final answer | Fixed for a cancellation's 409. No fix with bounded storage for a 404 | `TestCopyWithoutATokenStaysStoppedAfterA404` |
-| A member signs false returns (W2007) | A fix is left to build | `TestStreamOfThePayerMarksARepeatedReturn` |
+| A member signs false returns (W2007) | The payer's gateway marks them. The ledger cannot refuse them with bounded storage | `TestLedgerRefusesARepeatedReturn` |
 | A padded ID pays again at a gateway of v0.4.0 | No fix before the activation of version 5 | `TestPaddedIDDoesNotPayAgainAtAGatewayOfV040` |
-| The settlement agent can empty any account | A fix is left, and needs a new rule of the ledger | `TestAgentCannotEmptyAnAccountWithoutItsOwner` |
+| The settlement agent can empty any account | Intended, and no bug | None |
 
 ## A dated ID pays again after the window
 
@@ -44,8 +44,7 @@ A caller avoids it by sending the fencing token, as `paymentclient` does, or a d
 
 The ledger holds no payments, so only the returning member's gateway checks a return against its original. A member that signs without one spends only its own money, but the payer's stream shows the false link as a fact.
 
-[W2007](w2007-false-returns.md) lists the options. A mark from the original alone was rejected, because a repeated return would pass it and look verified.
-The fix that is left puts returns into the index of incoming payments, which is a new format and a rebuild at every member, and adds a query for a former member's successor.
+[W2007](w2007-false-returns.md) has the options, and the mark that the payer's gateway now gives such a return.
 
 ## A padded ID pays again at a gateway of v0.4.0
 
@@ -70,5 +69,10 @@ A defunding needs only the agent's signature, whoever owns the account. A faulty
 | Allow a defunding only from the agent's own accounts, to which a member first pays | It needs no new instruction, and protects other members' balances. It is a new rule of the ledger, and ends the documented withdrawal from a member's account, so every agent's programs would change |
 | A consent of the owner, for each defunding or as a limit | It keeps that withdrawal, and needs a new instruction, a new reason and an API |
 
-Either of the last two is left to build, in a protocol version. Neither stops an agent from creating money, which only the members' reconciliation with the outside can detect.
+**This is the specified behavior.** The list of promises says that only the owner debits an account "except defunding", and that only the agent defunds, subject to the account's blocks. The manual promises that the agent
+defunds a member's account at a withdrawal, also a former member's, and the motion that names an agent tells the voters that it can take money from any member's account. The finding was that two pages lacked the exception, and both now state it.
+Either of the last two options would break those promises for every agent's programs, so it is a new feature. The expected failure asserted the opposite of the specification, and
+`TestOnlyTheAgentDefundsAnotherMembersAccountUnlessItsOwnerHasBlockedIt` replaces it.
+
+Neither option stops an agent from creating money, which only the members' reconciliation with the outside can detect.
 Today an owner can block the debits of an account, which binds the agent too, and the voters can replace the agent. Every defunding is in the history under the agent's signature.

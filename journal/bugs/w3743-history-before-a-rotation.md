@@ -9,7 +9,9 @@ So did `statement --offline` and `export payments --offline` at a replica that h
 and its handover is only in a later block. Asking the cluster was rejected, since these commands must work without one. A directory without `gateway.key` still shows `unreadable`, which is then true.
 
 **What remains.** A history that ends after the key came into force and before a handover cannot be told from a lost key. After a rotation that is a few blocks.
-No fix exists without asking the cluster, because both histories are equal. Expected failure: `TestHistoryFromBeforeAHandoverHidesNoDetails`.
+No fix exists without asking the cluster, because both histories are equal. Failing whenever the history ends soon after the new key was examined on paper.
+A lost key can be handed over from a backup at any later time, so no bound covers it, and it would refuse the true history of a member that has lost its key. The output is also what a running replica showed at the last audited block.
+Expected failure: `TestHistoryFromBeforeAHandoverHidesNoDetails`.
 
 **Test.** `TestHistoryFromBeforeARotationHidesNoDetails`.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/support/wallclock"
 	"mirova.example/viewsync/payment"
 )
@@ -54,13 +55,20 @@ func (t *Term) checkGroup(added *group, operations []*operation) {
 	t.queue.acceptGroup(added)
 }
 
-// readCurrentHistories first refreshes the calendar if that may reverse or change a refusal of rows.
+// hasOtherDebtor reports whether the row is a transfer from another account than record.
+func (r *Row) hasOtherDebtor(record *outgoingindex.Record) bool {
+	return r.kind == payment.KindTransfer && r.data != nil && !payment.MayBeSameAccount(DecodeTransfer(record).Debtor, r.DecodeTransfer().Debtor)
+}
+
+// readCurrentHistories first confirms the term if that may reverse or change a refusal of rows. The calendar may have advanced, or a motion
+// may have given the member the debtor of a row, which then may repeat a predecessor's payment.
 func (t *Term) readCurrentHistories(rows []*Row, pin Pin) ([]rowHistory, error) {
 	today := t.calendar.Load().today
 	histories, err := t.config.Reads.readHistories(t.config.Outbox, rows, pin.Sequence)
 	for index, history := range histories {
-		isDatedDuplicate := history.holder != nil && !rows[index].matchesRecord(history.holder) && GetPartition(history.holder) != 0
-		if !isDatedDuplicate && rows[index].date <= today {
+		isDuplicate := history.holder != nil && !rows[index].matchesRecord(history.holder)
+		mayBeReversed := isDuplicate && (GetPartition(history.holder) != 0 || rows[index].hasOtherDebtor(history.holder))
+		if !mayBeReversed && rows[index].date <= today {
 			continue
 		}
 		if err := t.Confirm(t.lifetime); err != nil {

@@ -125,3 +125,32 @@ func (h *rowHistory) applyInherited(row *Row) {
 		h.isIDHeld = false
 	}
 }
+
+// ListInheritedRecords returns, for each subject, the opened records of the predecessors' payments that have it. It waits for an index
+// only if a dated payment would.
+func (t *Term) ListInheritedRecords(ctx context.Context, subjects []payment.Subject) ([][]*outgoingindex.Record, error) {
+	records, cutoff := make([][]*outgoingindex.Record, len(subjects)), t.GetCutoff()
+	for _, index := range t.config.Predecessors.ListUnexpired(cutoff) {
+		lists, err := index.ListSent(ctx, subjects, cutoff, index.AllowsDatedBypass(cutoff))
+		if err != nil {
+			return nil, err
+		}
+		for offset, entries := range lists {
+			for _, entry := range entries {
+				record, err := t.config.Reads.openRecord(NewRecord(entry))
+				if err != nil {
+					return nil, err
+				}
+				records[offset] = append(records[offset], record)
+			}
+		}
+	}
+	return records, nil
+}
+
+// IsInherited reports whether a predecessor has saved the payment of row with the same content. Such a row never executes.
+func (t *Term) IsInherited(ctx context.Context, row Row) (bool, error) {
+	rows := []Row{row}
+	err := t.findInheritedHolders(ctx, rows, true)
+	return err == nil && row.matchesRecord(rows[0].inherited), err
+}

@@ -85,7 +85,7 @@ func (t *Term) tryRefuseMisreadRepeats(ctx context.Context, rows []Row) bool {
 	return t.refuseMisreadRepeats(ctx, rows) == nil
 }
 
-// refuseMisreadRepeats refuses each of rows that is saved under a misread ID.
+// refuseMisreadRepeats refuses each of rows that the member or a predecessor has saved under a misread ID.
 func (t *Term) refuseMisreadRepeats(ctx context.Context, rows []Row) error {
 	for index := range rows {
 		row := &rows[index]
@@ -108,7 +108,11 @@ func (t *Term) refuseMisreadRepeats(ctx context.Context, rows []Row) error {
 		if err := t.handleReadError(err); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(holders, func(holder *outgoingindex.Record) bool {
+		inherited, err := t.ListInheritedRecords(ctx, subjects)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(append(slices.Concat(inherited...), holders...), func(holder *outgoingindex.Record) bool {
 			return holder != nil && isMisreadCopy(new(DecodeTransfer(holder)), &submitted)
 		}) {
 			row.refusal = payment.ReasonDuplicateID

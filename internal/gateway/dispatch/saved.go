@@ -12,7 +12,7 @@ func (r *Row) DecodeTransfer() payment.Transfer {
 	return DecodeTransfer(&outgoingindex.Record{Instruction: r.data})
 }
 
-// FindUnsavedRows returns those of indexes whose elements of rows are not saved with the same content. It waits for the
+// FindUnsavedRows returns those of indexes whose elements of rows are not saved with the same content, by the member or a predecessor. It waits for the
 // outcome of a queued transfer. A row that is saved never executes again.
 func (t *Term) FindUnsavedRows(ctx context.Context, rows []Row, indexes []int) (unsavedIndexes []int, _ error) {
 	subjects := make([]payment.Subject, len(indexes))
@@ -24,7 +24,12 @@ func (t *Term) FindUnsavedRows(ctx context.Context, rows []Row, indexes []int) (
 		return nil, err
 	}
 	for offset, index := range indexes {
-		if !rows[index].matchesRecord(holders[offset]) {
+		if rows[index].matchesRecord(holders[offset]) {
+			continue
+		}
+		if isInherited, err := t.IsInherited(ctx, rows[index]); err != nil {
+			return nil, err
+		} else if !isInherited {
 			unsavedIndexes = append(unsavedIndexes, index)
 		}
 	}

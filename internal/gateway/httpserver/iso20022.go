@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -143,12 +144,19 @@ func (s *Server) checkSavedIDs(ctx context.Context, x *exchange, statuses []tran
 		if err != nil {
 			return "", err
 		}
-		holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
-		if err != nil || holders[0] == nil || dispatch.DecodeTransfer(holders[0]).ID != paymentID {
+		subjects := []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}}
+		holders, err := term.FindHolders(ctx, subjects)
+		if err != nil {
 			return "", err
 		}
-		result, err := api.DecodeOutcome(holders[0].Instruction, holders[0].Result)
-		return result.Status, err
+		inherited, err := term.ListInheritedRecords(ctx, subjects)
+		for _, holder := range slices.Concat(holders, slices.Concat(inherited...)) {
+			if holder != nil && dispatch.DecodeTransfer(holder).ID == paymentID {
+				result, err := api.DecodeOutcome(holder.Instruction, holder.Result)
+				return result.Status, err
+			}
+		}
+		return "", err
 	}
 	for index := range statuses {
 		row := &statuses[index].reported
@@ -157,7 +165,7 @@ func (s *Server) checkSavedIDs(ctx context.Context, x *exchange, statuses []tran
 			err = row.CheckMisreadIDs(findStatus)
 		}
 		if err == nil && row.RepeatOnlyError != nil {
-			err = row.RequireSavedID(findStatus)
+			err = s.requireRepeat(ctx, x, row)
 		}
 		_, isRefusal := errors.AsType[*paymentfile.Error](err)
 		switch {
@@ -351,4 +359,20 @@ func (t *transactionStatus) setIdentifiers(transfer payment.Transfer) {
 	if transfer.Purpose != payment.PurposeReturn {
 		original.InstructionID = transfer.InstructionID
 	}
+}
+
+// requireRepeat is row.RequireSavedID for the gateway. A predecessor must have saved the same content, since it may be another firm.
+func (s *Server) requireRepeat(ctx context.Context, x *exchange, row *paymentfile.Payment) error {
+	submitted := &transfers{payments: []api.Payment{row.ToAPI(s.Currency)}}
+	if submitted.parseRows(s.Currency, false) != nil {
+		return row.RepeatOnlyError
+	}
+	term, err := s.waitForTerm(ctx, x)
+	if err != nil {
+		return err
+	}
+	if isSaved, err := submitted.isSavedExactly(ctx, term, 0); isSaved || err != nil {
+		return err
+	}
+	return row.RepeatOnlyError
 }

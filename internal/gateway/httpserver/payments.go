@@ -288,8 +288,8 @@ func (s *Server) checkNewIDs(ctx context.Context, x *exchange, submitted *transf
 	return nil
 }
 
-// isSavedExactly reports whether the ID of the row at index is saved in exactly that spelling: by the member or, for a
-// funding or defunding, by any agent.
+// isSavedExactly reports whether the ID of the row at index is saved in exactly that spelling: by the member, with the same
+// content by a predecessor or, for a funding or defunding, by any agent.
 func (t *transfers) isSavedExactly(ctx context.Context, term *dispatch.Term, index int) (bool, error) {
 	paymentID := t.ids[index]
 	holders, err := term.FindHolders(ctx, []payment.Subject{{Kind: payment.SubjectPaymentID, Text: paymentID}})
@@ -297,8 +297,11 @@ func (t *transfers) isSavedExactly(ctx context.Context, term *dispatch.Term, ind
 		return false, err
 	}
 	isInOutbox := holders[0] != nil && dispatch.DecodeTransfer(holders[0]).ID == paymentID
-	if isInOutbox || !t.isLiquidity {
-		return isInOutbox, nil
+	if isInOutbox {
+		return true, nil
+	}
+	if !t.isLiquidity {
+		return term.IsInherited(ctx, t.rows[index])
 	}
 	repeat, err := term.FindLiquidityRepeat(ctx, &t.rows[index])
 	return repeat != nil, err

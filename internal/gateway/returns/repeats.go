@@ -3,6 +3,7 @@ package returns
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
@@ -11,19 +12,53 @@ import (
 	"mirova.example/viewsync/payment"
 )
 
+func listIDs(returns []*submission) []payment.Subject {
+	subjects := make([]payment.Subject, len(returns))
+	for index, current := range returns {
+		subjects[index] = payment.Subject{Kind: payment.SubjectPaymentID, Text: current.ID}
+	}
+	return subjects
+}
+
 // applyRecords gives each return that has executed its first outcome, and sets conflict of one whose ID has other content.
 func (e *execution) applyRecords(ctx context.Context, returns []*submission) error {
 	if len(returns) == 0 {
 		return nil
 	}
-	subjects := make([]payment.Subject, len(returns))
-	for index, current := range returns {
-		subjects[index] = payment.Subject{Kind: payment.SubjectPaymentID, Text: current.ID}
-	}
-	records, err := e.term.FindHolders(ctx, subjects)
+	records, err := e.term.FindHolders(ctx, listIDs(returns))
 	if errors.Is(err, dispatch.ErrPending) {
 		return dispatch.MarkUnknown(err)
 	}
+	if err != nil {
+		return err
+	}
+	err = e.applyRepeats(ctx, returns, records)
+	for index, current := range returns {
+		if records[index] != nil && current.outcome.Record == nil {
+			current.conflict = records[index]
+		}
+	}
+	return err
+}
+
+// applyInheritedRecords gives each return that a predecessor has executed its first outcome.
+func (e *execution) applyInheritedRecords(ctx context.Context, returns []*submission) error {
+	if len(returns) == 0 {
+		return nil
+	}
+	lists, err := e.term.ListInheritedRecords(ctx, listIDs(returns))
+	if err != nil {
+		return err
+	}
+	var candidates []*submission
+	for index, records := range lists {
+		candidates = append(candidates, slices.Repeat(returns[index:index+1], len(records))...)
+	}
+	return e.applyRepeats(ctx, candidates, slices.Concat(lists...))
+}
+
+// applyRepeats sets the outcome of each return that repeats its element of records, which may be nil.
+func (e *execution) applyRepeats(ctx context.Context, returns []*submission, records []*outgoingindex.Record) error {
 	var undecided []int
 	var positions []api.Position
 	for index, record := range records {
@@ -34,20 +69,16 @@ func (e *execution) applyRecords(ctx context.Context, returns []*submission) err
 		case current.mayRepeat(record):
 			link := dispatch.DecodeTransfer(record).Original
 			undecided, positions = append(undecided, index), append(positions, api.Position{Sequence: protocol.Sequence(link.Sequence), Index: link.Index})
-		default:
-			current.conflict = record
 		}
 	}
-	if err != nil || len(undecided) == 0 {
-		return err
+	if len(undecided) == 0 {
+		return nil
 	}
 	originals, err := e.readOriginals(ctx, positions, 0)
 	for offset, original := range originals {
 		current, record := returns[undecided[offset]], records[undecided[offset]]
 		if original.Payment != nil && current.isRepeat(record, original.Payment) {
 			*current.outcome = dispatch.Outcome{State: dispatch.StateRepeated, Record: record}
-		} else {
-			current.conflict = record
 		}
 	}
 	return err

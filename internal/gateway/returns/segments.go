@@ -103,10 +103,16 @@ func (e *execution) executeSegment(ctx context.Context, segment []submission, at
 		return err
 	}
 	// A return is no duplicate of an earlier row or a concurrent request that only names the same original otherwise.
-	duplicates := slices.DeleteFunc(listUnrecordedReturns(segment), func(current *submission) bool {
-		return current.conflict != nil || current.outcome.Reason != payment.ReasonDuplicateID
-	})
-	return dispatch.MarkUnknown(e.applyRecords(ctx, duplicates))
+	duplicates := slices.DeleteFunc(listDuplicateReturns(segment), func(current *submission) bool { return current.conflict != nil })
+	if err := e.applyRecords(ctx, duplicates); err != nil {
+		return dispatch.MarkUnknown(err)
+	}
+	// The dispatcher recognizes a predecessor's return only by its digest, which one of protocol version 2 lacks.
+	return dispatch.MarkUnknown(e.applyInheritedRecords(ctx, listDuplicateReturns(segment)))
+}
+
+func listDuplicateReturns(segment []submission) []*submission {
+	return slices.DeleteFunc(listUnrecordedReturns(segment), func(current *submission) bool { return current.outcome.Reason != payment.ReasonDuplicateID })
 }
 
 // submitUnrecorded sets the outcome of each row of segment that has no record.
