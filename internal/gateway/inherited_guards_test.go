@@ -87,3 +87,27 @@ func TestSuccessorRepeatsAReturnOfVersion2(t *testing.T) {
 	require.Equal(t, *outcomes[0].Position, api.Position{Sequence: protocol.Sequence(sequence), Index: 1})
 	require.Equal(t, outcomes[1].Reason, "duplicate_id")
 }
+
+// W3943
+func TestExpiredReturnOfAPredecessorNeverPaysBackALaterPayment(t *testing.T) {
+	cluster := newScriptedClusterOfVersion(t, protocol.Version2)
+	submitted := newReturn("r", "1", api.Original{ID: "p"})
+	sequence := cluster.returnInVersion2Form(submitted, cluster.receiveInVersion2())
+	cluster.chain.ActivateVersion(protocol.MaxVersion)
+	cluster.advanceDays(windowDays + 1)
+	later := cluster.startGateway(3).requireSettled(newIncomingPayment("p", 3))
+	cluster.reassignAccounts(protocol.MaxVersion)
+	lastSequence := cluster.chain.GetLastSequence()
+	successor := cluster.startSuccessor()
+	outcome := successor.submitBatch(submitted)[0]
+	require.Equal(t, outcome.Status+" "+outcome.Reason, "unknown expired_date")
+	successor.requireOutcomes("settled settled", newReturn("new", "1", *submitted.Original), newReturn("by-position", "1", selectPosition(later)))
+
+	// A restart reads no block of version 2 again.
+	successor.stop()
+	cluster.missingSequence.Store(sequence)
+	successor = cluster.startGateway(2)
+	successor.addPredecessor(lastSequence)
+	successor.waitUntilReady()
+	successor.requireOutcomes("expired_date settled", submitted, newReturn("restarted", "1", *submitted.Original))
+}

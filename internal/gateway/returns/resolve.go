@@ -7,6 +7,7 @@ import (
 
 	"mirova.example/viewsync/internal/gateway/dispatch"
 	"mirova.example/viewsync/internal/gateway/incomingindex"
+	"mirova.example/viewsync/internal/gateway/outgoingindex/reconcile"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/payment"
@@ -90,17 +91,34 @@ func (e *execution) refuseExpiredReturns(ctx context.Context, returns []*submiss
 	if len(returns) == 0 {
 		return nil
 	}
-	if !e.Version2Returns.IsCovered(view.sequence) {
+	if err := e.refuseListedReturns(ctx, returns, e.Version2Returns, view.sequence); err != nil {
+		return err
+	}
+	for _, index := range view.predecessors {
+		inherited := e.Version2Returns.GetInherited(index.Identity.Member)
+		if inherited == nil {
+			continue
+		}
+		if err := e.refuseListedReturns(ctx, returns, inherited, index.GetRetirement()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refuseListedReturns refuses each of returns whose ID is in listed, once that covers the blocks up to last.
+func (e *execution) refuseListedReturns(ctx context.Context, returns []*submission, listed *reconcile.Version2Returns, last protocol.Sequence) error {
+	if !listed.IsCovered(last) {
 		if !e.limits.indexWaits.TryAcquire(e.weight) {
 			return api.NewOverloadedError(errors.New("too many requests are waiting for the returns of protocol version 2"))
 		}
 		defer e.limits.indexWaits.Release(e.weight)
-		if err := e.Version2Returns.WaitUntilCovered(ctx, view.sequence); err != nil {
+		if err := listed.WaitUntilCovered(ctx, last); err != nil {
 			return err
 		}
 	}
 	for _, current := range returns {
-		if e.Version2Returns.HasID(current.ID) {
+		if listed.HasID(current.ID) {
 			current.setRefusal(payment.ReasonExpiredDate)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/client"
 	"mirova.example/viewsync/internal/gateway/outgoingindex"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/signedfile"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/payment"
@@ -25,6 +26,8 @@ const (
 	returnSaveInterval = 10 * time.Second
 )
 
+var errNoBlockRead = errors.New("it has read no block yet")
+
 // Version2Returns holds the IDs of the dated returns that a member signed in the form of protocol version 2. That version gave
 // a return without a date the one of its original, so the outbox drops IDs that must never expire. They are read from
 // history when a call first needs them, and kept in a signed file. It is safe for concurrent use.
@@ -34,12 +37,16 @@ type Version2Returns struct {
 	file   signedfile.File
 	// isDeclared means that idHashes is the operator's list, and that no history is read.
 	isDeclared bool
-	logger     *slog.Logger
+	// isInherited means that member is a former one, whose keys the ledger does not describe to this gateway.
+	isInherited bool
+	logger      *slog.Logger
 	// savedCursor and savedKey are those of file. Only Run uses them.
 	savedCursor protocol.Sequence
 	savedKey    ed25519.PrivateKey
 	// targets passes the last block to read to Run.
 	targets chan protocol.Sequence
+	// added passes each new value of inherited to Run. Its capacity suffices for all members with a replica.
+	added chan *Version2Returns
 
 	mutex sync.Mutex
 	// idHashes is complete up to block cursor.
@@ -47,6 +54,8 @@ type Version2Returns struct {
 	cursor   protocol.Sequence
 	// delay is what Run is waiting for.
 	delay error
+	// inherited holds the results of GetInherited.
+	inherited map[protocol.MemberID]*Version2Returns
 }
 
 // NewVersion2Returns returns the set for the member of connection. It is complete if declaredIDs, the setting
@@ -56,7 +65,8 @@ func NewVersion2Returns(connection *client.Client, identity outgoingindex.Identi
 		client: connection, member: identity.Member, isDeclared: declaredIDs != nil, logger: logger,
 		file:     signedfile.File{Path: filepath.Join(directory, returnsFileName), Context: "viewsync version 2 returns " + string(identity.Cluster[:])},
 		targets:  make(chan protocol.Sequence, 1),
-		idHashes: map[[16]byte]bool{}, delay: errors.New("it has read no block yet"),
+		idHashes: map[[16]byte]bool{}, delay: errNoBlockRead,
+		added: make(chan *Version2Returns, protocol.MaxReplicas), inherited: map[protocol.MemberID]*Version2Returns{},
 	}
 	if v.isDeclared {
 		for _, paymentID := range *declaredIDs {
@@ -143,23 +153,41 @@ func (v *Version2Returns) Run(ctx context.Context) {
 		}
 	}
 	defer saveChanges()
+	var inheritedRuns sync.WaitGroup
+	defer inheritedRuns.Wait()
 	for saveTicks := time.Tick(returnSaveInterval); ; {
 		select {
 		case <-saveTicks:
 			saveChanges()
+		case added := <-v.added:
+			inheritedRuns.Go(func() { added.Run(ctx) })
 		case target := <-v.targets:
-			epochs := v.client.GetEpochs()
-			after, last := FindVersion2Blocks(epochs, target)
-			for id, key := range epochs.Latest().ClientKeys {
-				if key.Member == v.member && v.readKey(ctx, protocol.KeyID(id), max(after, v.cursor), last) != nil {
-					return
-				}
+			if v.readHistory(ctx, target) != nil {
+				return
 			}
 			v.updateState(func() { v.cursor = max(v.cursor, target) })
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// readHistory reads the blocks up to target. It fails only if ctx ends.
+func (v *Version2Returns) readHistory(ctx context.Context, target protocol.Sequence) error {
+	epochs := v.client.GetEpochs()
+	after, last := FindVersion2Blocks(epochs, target)
+	if v.isInherited {
+		return v.readBlocks(ctx, after, last)
+	}
+	for id, key := range epochs.Latest().ClientKeys {
+		if key.Member != v.member {
+			continue
+		}
+		if err := v.readKey(ctx, protocol.KeyID(id), max(after, v.cursor), last); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retryStep repeats step until it succeeds. It fails only if ctx ends.
@@ -190,7 +218,6 @@ func (v *Version2Returns) readKey(ctx context.Context, key protocol.KeyID, after
 		return err
 	})
 	last = min(last, protocol.Sequence(summary.LastSequence))
-	var instruction payment.Instruction
 	for reader := v.client.GetReader().NewKeyReader(key, last); err == nil && last > after; {
 		v.updateState(func() {
 			v.delay = fmt.Errorf("it is reading block %d, which one replica must hold in its log or archive", last)
@@ -200,17 +227,23 @@ func (v *Version2Returns) readKey(ctx context.Context, key protocol.KeyID, after
 			if err != nil {
 				return err
 			}
-			for index := range page.Entries {
-				if result, isPayment := decodePayment(&page.Entries[index], &instruction); isPayment && result.Partition != 0 && instruction.IsVersion2Return() {
-					v.updateState(func() {
-						v.idHashes[hashPaymentID(instruction.ID)] = true
-						v.idHashes[hashCleanPaymentID(string(instruction.ID))] = true
-					})
-				}
-			}
+			v.addEntries(page.Entries)
 			last = page.Next
 			return nil
 		})
 	}
 	return err
+}
+
+// addEntries adds the returns among entries, which member has signed.
+func (v *Version2Returns) addEntries(entries []query.Entry) {
+	var instruction payment.Instruction
+	for index := range entries {
+		if result, isPayment := decodePayment(&entries[index], &instruction); isPayment && result.Partition != 0 && instruction.IsVersion2Return() {
+			v.updateState(func() {
+				v.idHashes[hashPaymentID(instruction.ID)] = true
+				v.idHashes[hashCleanPaymentID(string(instruction.ID))] = true
+			})
+		}
+	}
 }
