@@ -77,9 +77,11 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 			return nil
 		}
 		entries, err = query.AppendBlockEntries(entries[:0], block, results)
-		history.addBlock(block.Block.Sequence, entries, isOfDay)
+		if err == nil {
+			history.addBlock(block.Block.Sequence, entries, isOfDay)
+		}
 		if !isOfDay {
-			return err
+			return nil // An unreadable earlier block only leaves returns unchecked.
 		}
 		maxReassigned = max(maxReassigned, s.Ledger.GetDay(request.Date).GetMember(int(request.Member)).Reassigned)
 		for index := 0; index < len(entries) && err == nil; index++ {
