@@ -5,5 +5,7 @@
   non-ASCII ID took 0.8 s, and a file of 100 got 504 at every attempt. v0.5.0 paid that file in 0.2 s.
 - **Cause.** The fix of [W251](w251-misread-id-with-character-references.md) kept the early IDs by amount alone. Each new payment read all of them from the outbox, and tried the encodings on each.
 - **Fix.** The key also has the creditor, and the characters that no conversion changes: the ASCII prefix, the digits and most punctuation.
+- **Check.** v0.1.0, v0.2.0 and v0.3.0 each garbled about 250 IDs of one amount, with ten encodings and character references. `submit` and `cancel` of 125 each refused all of them within a second.
+  Before the fix, both gave up after 30 s on those of v0.3.0.
 - **What remains.** Early IDs to one creditor, of one amount, that differ only in letters after a non-ASCII character still cost about 40 µs each.
 - **Tests.** `TestManyEarlyIDsOfOneAmountDelayNoNewPayment`, and `TestEachMisreadSpellingHasAConvertedCharacter`, which checks that conversions keep the key.

@@ -6,6 +6,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -23,20 +24,20 @@ type earlyIDIndex struct {
 	byKey  map[misreadKey][]string
 }
 
-// misreadKey is equal for a transfer and each copy of it that has a garbled ID.
-type misreadKey struct {
-	amount          int64
-	unconvertedText string
-	// creditor is empty for a return, whose original identifies it.
-	creditor string
-}
+// misreadKey is equal for a transfer and each copy of it that has a garbled ID. It is a hash to save memory, and a collision costs only a comparison.
+type misreadKey uint64
+
+var misreadKeySeed = maphash.MakeSeed()
 
 func newMisreadKey(paymentID string, purpose payment.Purpose, creditor string, amount int64) misreadKey {
-	key := misreadKey{amount: amount, unconvertedText: iso20022.GetUnconvertedText(paymentID)}
-	if purpose != payment.PurposeReturn {
-		key.creditor = payment.NormalizeAccountID(creditor)
+	// Its original identifies a return.
+	if purpose == payment.PurposeReturn {
+		creditor = ""
 	}
-	return key
+	return misreadKey(maphash.Comparable(misreadKeySeed, struct {
+		amount                    int64
+		unconvertedText, creditor string
+	}{amount, iso20022.GetUnconvertedText(paymentID), payment.NormalizeAccountID(creditor)}))
 }
 
 // loadEarlyIDs starts the scan for t.earlyIDs unless that has begun, and returns its signal. A failed scan ends the term.
