@@ -7,5 +7,7 @@
 - **Fix.** The key also has the creditor, and the characters that no conversion changes: the ASCII prefix, the digits and most punctuation.
 - **Check.** v0.1.0, v0.2.0 and v0.3.0 each garbled about 250 IDs of one amount, with ten encodings and character references. `submit` and `cancel` of 125 each refused all of them within a second.
   Before the fix, both gave up after 30 s on those of v0.3.0.
-- **What remains.** Early IDs to one creditor, of one amount, that differ only in letters after a non-ASCII character still cost about 40 µs each.
+- **What remains.** Early IDs to one creditor, of one amount, that differ only in letters after a non-ASCII character still cost about 50 µs each for each shorter new ID.
+  With 3,000 such IDs of Chinese names, 50 new payments took 7.7 s. An index of the reverted characters would remove that, at an estimated 0.2 ms for each saved ID; it was not built.
+  In such a cluster, a pacs.008 of 10,000 non-ASCII IDs also takes 4 s on two cores, against 0.5 s with v0.5.0.
 - **Tests.** `TestManyEarlyIDsOfOneAmountDelayNoNewPayment`, and `TestEachMisreadSpellingHasAConvertedCharacter`, which checks that conversions keep the key.
