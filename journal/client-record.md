@@ -47,6 +47,23 @@ were afterwards limited to one window on purpose, and the checker's promises wer
 On 50f8782f, `-run Promises -parallel 4 -seed 300 -seed-count 16 -duration 20s -clients 30` passed all 64 runs at the first attempt, with
 509,697 exchanges and 1,045 faults. 4,002 payments had a late copy after a 404. One run showed W61.
 
+## The bugs of v0.5.0
+
+An independent check ran the record with `-binary` against v0.5.0. Of four bugs that it was meant to find, it found only W3004: it had no failing disk, no takeover, and no lookup at the end of a window. Those were added, and the clients and faults of the earlier runs are unchanged.
+
+| Bug | Run and promise | Seeds that find it on v0.5.0 | Seeds that pass on this build |
+|---|---|---|---|
+| W3001 | The failing disk, `final-404` | 5 of 5, and 0 of 4 if the slow writes succeed | 20 of 20 |
+| W3002 | The takeover, `returned-once` and `true-creditor` | 5 of 5, each with both | 20 of 20 |
+| W3004 | `current`, `valid-responses` | 5 of 5 | 5 of 5 |
+| W3008 | Instant payments, `held-in-window` | 5 of 5 | 12 of 12, and as many with participants |
+
+W3001 needs a narrow overlap. Six runs with the usual clients, short days and all reads of the process delayed missed it. It showed when only the files of records were slow, and clients with a fresh fencing token kept the dispatcher reading.
+The record does not show the second return of W3001, or the return by the reservation's date of W3008.
+
+The first check of `held-in-window` also failed on this build, once in 12 runs. That payment was reserved for three business days, so its record had left the window of two before the decision. A deadline is at most a minute ahead, so
+only a trial cluster can have that case, and the ledger deliberately retains no such partition. The check now excludes it.
+
 ## What went wrong
 
 - The first Python example took any 4xx for a refusal. The test missed that, because its proxy failed only with 502 and 504. It now sends 404 and 408 too.

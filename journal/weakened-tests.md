@@ -219,3 +219,7 @@ A third review, by a model that wrote none of these changes, checked the later o
 | `p99_slow_uplink` | **Its pass was empty.** Of 16 seeds, 9 skip the comparison, as the stored one does, and the other 7 exceed the bound. It is now an expected failure of R15, which tries further seeds |
 | `rejoin_2_mbit` | Evidence again: 16 consecutive seeds take 8.2 to 9.9 s, against the unchanged 10 s. A later seed takes 10.2 s, which keeps the expected failure of R8 only narrowly |
 | `liars-flood-at-peak` | Not run, and unchanged. Its 700,000 a second still saturate the cluster, which [refused or left unanswered](time-table.md#one-machine) over 3 million instructions. It has never asserted its 40%, and the last two runs removed 40% and 52% |
+
+`TestCheckFindsLateCopiesAtReleasedGateways` needs v0.4.0 to pay a late copy, which the random proxies caused 3 to 8 times in a run, and 0 to 3 times beside two other runs on two cores. It failed twice in six such runs.
+It now also has six clients whose copy always follows its 404, and found 23 to 33 in five runs beside four others. Its assertion is unchanged, but it no longer shows that the random clients alone reach the case.
+The author of the third review made this change, and nobody has checked it.

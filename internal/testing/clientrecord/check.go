@@ -78,7 +78,7 @@ func (c *checker) buildIndexes() {
 		}
 	}
 	c.executionsByContent = map[contentKey]*Entry{}
-	ignoredReasons := []string{reasonCancelled, reasonFutureDate, reasonExpiredDate, reasonDuplicateID, "return_exceeds_original", "not_authorized"}
+	ignoredReasons := []string{reasonCancelled, reasonFutureDate, reasonExpiredDate, reasonDuplicateID, reasonReturnExceedsOriginal, "not_authorized"}
 	for index := range c.History {
 		entry := &c.History[index]
 		if !slices.Contains(ignoredReasons, entry.Reason) {

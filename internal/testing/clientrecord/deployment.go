@@ -79,8 +79,13 @@ func (d *deployment) listGateways(member int) []*gatewayProcess {
 	return [bankCount][]*gatewayProcess{d.gateways[:], d.secondGateways[:]}[member]
 }
 
+func readToken(memberDirectory string) (string, error) {
+	token, err := os.ReadFile(filepath.Join(memberDirectory, config.GatewayTokenFileName))
+	return strings.TrimSpace(string(token)), err
+}
+
 func (d *deployment) startGateways(options *Options, member int) error {
-	token, err := os.ReadFile(filepath.Join(d.getMemberDirectory(member), config.GatewayTokenFileName))
+	token, err := readToken(d.getMemberDirectory(member))
 	if err != nil {
 		return err
 	}
@@ -93,7 +98,7 @@ func (d *deployment) startGateways(options *Options, member int) error {
 			directory: filepath.Join(options.Directory, fmt.Sprint("gateway-", number)),
 			port:      port,
 			url:       fmt.Sprint("http://127.0.0.1:", port),
-			token:     strings.TrimSpace(string(token)),
+			token:     token,
 		}
 		d.listGateways(member)[index] = gateway
 		if err := gateway.createDirectory(d.getMemberDirectory(member), options.HasParticipants); err != nil {
@@ -119,7 +124,9 @@ func (d *deployment) startReplicas(ctx context.Context, options *Options) error 
 	d.memberDirectory = config.GetReplicaPath(root, 0)
 	arguments := []string{
 		"init", "--dir", root, fmt.Sprint("--replicas=", replicaCount), fmt.Sprint("--base-port=", d.ports.BasePort), fmt.Sprint("--account-count=", accountCount),
-		fmt.Sprint("--business-day-length=", dayLength), fmt.Sprint("--duplicate-window-days=", windowDays),
+	}
+	if !options.hasRealDays {
+		arguments = append(arguments, fmt.Sprint("--business-day-length=", dayLength), fmt.Sprint("--duplicate-window-days=", windowDays))
 	}
 	if options.HasParticipants {
 		arguments = append(arguments, fmt.Sprint("--participants=", bankCount))

@@ -47,6 +47,9 @@ func (f *faultInjector) injectFaults(duration time.Duration) error {
 }
 
 func (f *faultInjector) drawFault() func() error {
+	if f.options.FailsDisks {
+		return f.failPayerDisk
+	}
 	if len(f.remainingFaults) == 0 {
 		faults := []func() error{f.killPayer, f.pausePayer, f.deletePayerOutbox, f.deleteAllOutboxes, f.separateGateways}
 		if !f.sparesReplicas {

@@ -94,6 +94,8 @@ type BankRecord struct {
 	OpeningBalance, ClosingBalance int64
 	// Details holds, by payment ID, what each event of any of these streams has shown.
 	Details map[string][]PrivateDetails
+	// LateLookups holds the results of lookUpOnLastDay.
+	LateLookups []LateLookup
 	// ReservationCount is the number of its reservations that the ledger holds after the run.
 	ReservationCount uint32
 }
@@ -107,6 +109,8 @@ type bank struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	record *BankRecord
+
+	lateLookups sync.WaitGroup
 }
 
 // drawCustomerAccount returns an ID that debits and credits getBankAccount(member).
@@ -137,10 +141,7 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 		b := &bank{environment: e, member: member, gateways: e.deployment.listGateways(member), random: e.newRandom(), record: &record.Banks[member]}
 		banks[member] = b
 		if err := retryUntilSuccess(ctx, func() error {
-			// The timeout skips the wait for other gateways, so the first payments may have to be encrypted again.
-			mappingPath := "/v1/bank-codes/" + bankCodes[member] + "?timeout_ms=300"
-			return errors.Join(b.sendJSON(ctx, http.MethodPut, "/v1/acceptance", map[string]string{"mode": "manual"}, nil),
-				b.sendJSON(ctx, http.MethodPut, mappingPath, map[string]string{"settlement_account": e.deployment.getBankAccount(member).ID}, nil))
+			return errors.Join(b.sendJSON(ctx, http.MethodPut, "/v1/acceptance", map[string]string{"mode": "manual"}, nil), b.mapBankCode(ctx))
 		}); err != nil {
 			return err
 		}
@@ -178,6 +179,7 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 	err = errors.Join(err, payers.Wait())
 	for _, b := range banks {
 		err = errors.Join(err, b.waitUntilNoReservationIsLeft(ctx))
+		b.lateLookups.Wait()
 	}
 	stopFollowing()
 	followers.Wait()
@@ -186,6 +188,12 @@ func (e *environment) runBanks(ctx context.Context, record *InstantRecord, payer
 		err = errors.Join(err, retryUntilSuccess(ctx, func() error { return b.readClosingState(ctx) }))
 	}
 	return err
+}
+
+func (b *bank) mapBankCode(ctx context.Context) error {
+	// The timeout skips the wait for other gateways, so the first payments may have to be encrypted again.
+	path := "/v1/bank-codes/" + bankCodes[b.member] + "?timeout_ms=300"
+	return b.sendJSON(ctx, http.MethodPut, path, map[string]string{"settlement_account": b.deployment.getBankAccount(b.member).ID}, nil)
 }
 
 // rotateKeys follows the steps of docs/operating/keys.md for gateways on other hosts.
@@ -220,6 +228,11 @@ func (b *bank) updateRecord(update func()) {
 	update()
 }
 
+// statusError is an HTTP status that has no outcome.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprint("status ", int(e)) }
+
 // openResponse returns the body of a response with status 200 or 409 from a random gateway. It follows redirects.
 func (b *bank) openResponse(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	var gateway *gatewayProcess
@@ -236,7 +249,7 @@ func (b *bank) openResponse(ctx context.Context, method, path string, body []byt
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusConflict {
 		defer response.Body.Close()
 		message, _ := io.ReadAll(response.Body) // The status is the failure.
-		return nil, fmt.Errorf("%s %s at %v: %s: %s", method, path, gateway, response.Status, message)
+		return nil, fmt.Errorf("%s %s at %v: %w: %s", method, path, gateway, statusError(response.StatusCode), message)
 	}
 	return response.Body, nil
 }
@@ -268,12 +281,14 @@ func (b *bank) makePayments(ctx context.Context, payerIndex int, random *rand.Ra
 			sent.Date = b.getDate(-1)
 		}
 		b.updateRecord(func() { b.record.Payments[sent.ID] = sent })
+		var final InstantOutcome
 		requestOutcome := func(method, path string, body any) error {
 			// The response to a lookup has no field repeated.
 			outcome := InstantOutcome{Outcome: Outcome{Repeated: method == http.MethodGet}}
 			err := b.sendJSON(ctx, method, fmt.Sprintf("%stimeout_ms=%d", path, 1+random.IntN(1500)), body, &outcome)
 			if err == nil {
 				b.updateRecord(func() { b.record.PayerOutcomes = append(b.record.PayerOutcomes, outcome) })
+				final = outcome
 			}
 			return err
 		}
@@ -287,6 +302,9 @@ func (b *bank) makePayments(ctx context.Context, payerIndex int, random *rand.Ra
 			return requestOutcome(http.MethodPost, path, sent)
 		}); err != nil {
 			return fmt.Errorf("payment %s has no outcome: %w", sent.ID, err)
+		}
+		if sent.Date != "" && final.Status == statusSettled {
+			b.lateLookups.Go(func() { b.lookUpOnLastDay(ctx, final) })
 		}
 	}
 	return nil

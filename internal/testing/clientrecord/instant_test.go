@@ -40,10 +40,7 @@ func testInstantPromises(t *testing.T, hasParticipants bool) {
 
 // requireInstantCases fails unless the run has tested each way in which a reservation ends.
 func requireInstantCases(t *testing.T, record *InstantRecord) {
-	reservationDays := map[Position]string{}
-	for _, reserved := range slices.Concat(record.Banks[0].Reserved, record.Banks[1].Reserved) {
-		reservationDays[reserved.Position] = reserved.BusinessDay
-	}
+	reservationDays := record.getReservationDays()
 	counts := map[string]int{}
 	for _, final := range record.Banks[0].Followed {
 		if day, wasSeen := reservationDays[final.Reservation]; wasSeen {
@@ -54,6 +51,7 @@ func requireInstantCases(t *testing.T, record *InstantRecord) {
 		}
 	}
 	counts["pacs.002"] = len(record.Banks[0].MessageOutcomes) + len(record.Banks[1].MessageOutcomes)
+	counts["late lookups"] = len(record.Banks[0].LateLookups) + len(record.Banks[1].LateLookups)
 	t.Logf("%d payments; reservations by outcome: %v", len(record.Banks[0].Followed), counts)
 	for _, name := range []string{"settled ", "rejected rejected_by_payee", "rejected expired", "across a close", "pacs.002"} {
 		if counts[name] == 0 {
@@ -76,6 +74,11 @@ func requireCheckFindsCorruption(t *testing.T, record *InstantRecord) {
 		PromiseConservation: func(first, _ *BankRecord) { first.ClosingBalance++ },
 		PromisePrivateDetails: func(first, _ *BankRecord) {
 			first.Details[first.Followed[settledIndex].ID][0].DebtorName = ""
+		},
+		PromiseHeldInWindow: func(first, second *BankRecord) {
+			final := first.Followed[settledIndex]
+			second.Reserved = append(second.Reserved, InstantOutcome{Outcome: Outcome{Position: final.Reservation, BusinessDay: final.BusinessDay}})
+			first.LateLookups = []LateLookup{{ID: final.ID, IsAbsent: true, LatestDay: formatDay(parseDay(final.BusinessDay) + windowDays)}}
 		},
 		PromiseNoReservation: func(first, _ *BankRecord) {
 			first.Reserved = append(first.Reserved, InstantOutcome{Outcome: Outcome{Position: Position{Sequence: 1}}})

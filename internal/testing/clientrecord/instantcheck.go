@@ -15,6 +15,7 @@ const (
 	PromiseConservation     = "conservation"
 	PromiseNoReservation    = "no-reservation"
 	PromisePrivateDetails   = "private-details"
+	PromiseHeldInWindow     = "held-in-window"
 )
 
 // instantChecker takes the result of InstantRecord.listHistory as the history.
@@ -22,12 +23,15 @@ type instantChecker struct {
 	*InstantRecord
 	history    []InstantOutcome
 	finalsByID map[string]InstantOutcome
-	violations map[string][]string
+	violationSet
 }
+
+// violationSet has, for the name of each broken promise, a description of each case that broke it.
+type violationSet map[string][]string
 
 // CheckInstant returns the violations of each promise that record breaks.
 func CheckInstant(record *InstantRecord) map[string][]string {
-	c := &instantChecker{InstantRecord: record, history: record.listHistory(), finalsByID: map[string]InstantOutcome{}, violations: map[string][]string{}}
+	c := &instantChecker{InstantRecord: record, history: record.listHistory(), finalsByID: map[string]InstantOutcome{}, violationSet: violationSet{}}
 	for _, final := range c.history {
 		_, isRepeated := c.finalsByID[final.ID]
 		c.requireThat(PromiseOneFinalOutcome, !isRepeated, "the stream has payment %s twice", final.ID)
@@ -35,9 +39,10 @@ func CheckInstant(record *InstantRecord) map[string][]string {
 	}
 	for member := range c.Banks {
 		c.checkReports(&c.Banks[member])
+		c.checkLateLookups(&c.Banks[member])
 		c.checkPayments(&c.Banks[member], &c.Banks[1-member])
 	}
-	return c.violations
+	return c.violationSet
 }
 
 // listHistory returns the stream of the first bank. For a participant, it adds what only the other bank's stream has.
@@ -62,9 +67,9 @@ func (r *InstantRecord) isVisible(final InstantOutcome, reader *BankRecord) bool
 	return !r.HasParticipants || isPayer || final.Reservation != Position{}
 }
 
-func (c *instantChecker) requireThat(promise string, holds bool, format string, arguments ...any) {
+func (v violationSet) requireThat(promise string, holds bool, format string, arguments ...any) {
 	if !holds {
-		c.violations[promise] = append(c.violations[promise], fmt.Sprintf(format, arguments...))
+		v[promise] = append(v[promise], fmt.Sprintf(format, arguments...))
 	}
 }
 

@@ -15,10 +15,11 @@ const (
 	statusRejected = "rejected"
 	statusUnknown  = "unknown"
 
-	reasonCancelled   = "cancelled"
-	reasonDuplicateID = "duplicate_id"
-	reasonExpiredDate = "expired_date"
-	reasonFutureDate  = "future_date"
+	reasonCancelled             = "cancelled"
+	reasonReturnExceedsOriginal = "return_exceeds_original"
+	reasonDuplicateID           = "duplicate_id"
+	reasonExpiredDate           = "expired_date"
+	reasonFutureDate            = "future_date"
 
 	purposeFunding   = "funding"
 	purposeDefunding = "defunding"

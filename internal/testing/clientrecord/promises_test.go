@@ -1,8 +1,10 @@
 package clientrecord
 
 import (
+	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/internal/protocol"
@@ -43,6 +45,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPromisesHoldOnAFailingDisk(t *testing.T) {
+	scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope") // A kernel without Yama has no such restriction.
+	if _, err := exec.LookPath("strace"); err != nil || os.Geteuid() != 0 && len(scope) > 0 && scope[0] != '0' {
+		t.Skip("strace is missing or may not attach")
+	}
+	options := Options{FailsDisks: true, hasRealDays: true, Clients: slices.Repeat([]ClientKind{LateCopyClient, SharedIDClient}, 2**clientsFlag)}
+	runSeeds(t, options, func(t *testing.T, record *Record) {
+		require.Equal(t, checkPromises(t, record).CaseCounts[PromiseFinalAbsence] > 0, true)
+		require.Equal(t, slices.ContainsFunc(record.Faults, func(fault Fault) bool { return strings.HasPrefix(fault.Description, diskFaultName) }), true)
+	})
 }
 
 func TestPythonExampleUnderFaults(t *testing.T) {

@@ -34,6 +34,10 @@ type Options struct {
 	Clients               []ClientKind
 	// HasParticipants makes both banks of RunInstant participants.
 	HasParticipants bool
+	// FailsDisks replaces the process faults with failPayerDisk.
+	FailsDisks bool
+	// hasRealDays replaces dayLength and windowDays with the defaults of init.
+	hasRealDays bool
 	// isInstant gives a second bank gateways too, and routes all connections to replicas through partitionProxies.
 	isInstant bool
 }

@@ -102,7 +102,7 @@ func TestCheckFindsLateCopiesAtReleasedGateways(t *testing.T) {
 	options := Options{
 		ReleaseBinary: getReleaseBinary(t),
 		Builds:        Builds{ReleasedReplicaCount: replicaCount, ReleasedGatewayCount: gatewayCount},
-		Clients:       listHTTPClients(),
+		Clients:       append(listHTTPClients(), slices.Repeat([]ClientKind{LateCopyClient}, (*clientsFlag+1)/2)...),
 	}
 	runSeeds(t, options, func(t *testing.T, record *Record) {
 		record.UpgradeTime = 0
