@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -82,7 +83,7 @@ func TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases(t *testing.T) 
 }
 
 // H3206
-func TestUndatedReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
+func TestPayerReleasesAnUndatedReservationWhoseBlockIsOffline(t *testing.T) {
 	cluster := newScriptedCluster(t)
 	payee, payer := cluster.startManualPayee(), cluster.startPayer()
 	cluster.withholdInstructions(payment.KindDecision)
@@ -99,4 +100,23 @@ func TestUndatedReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
 	require.NoError(t, payer.client.Call(t.Context(), http.MethodGet, "/v1/payments/o", nil, &outcome))
 	require.Equal(t, outcome.Reason, "expired")
 	cluster.requireTotalPaid(100)
+}
+
+// Only the payee's gateway runs, which has no copy of the transfer.
+func TestUndatedReservationWhoseBlockIsOfflineIsReleased(t *testing.T) {
+	cluster := newScriptedCluster(t)
+	payee, payer := cluster.startManualPayee(), cluster.startPayer()
+	cluster.withholdInstructions(payment.KindDecision)
+	submitted := newInstantPayment("o", shortDeadline)
+	payer.startPayment(api.NewPaymentRequest, submitted)
+	offline := payee.waitForReservation("o")
+	payee.stop()
+	payer.stop()
+	cluster.followWallClock(0)
+	cluster.missingSequence.Store(uint64(offline.Sequence))
+	payee = startGateway(t, cluster.newGatewayDirectory(1, cluster.directories[2].Settings.Listen.Gateway))
+	knownbug.ExpectFailure(t, "H3206", func(t testing.TB) {
+		require.WaitUntil(t, shortDeadline+3*time.Second, "the payment is released", func() bool { return payee.getPosition().IncomingReservedCount == 0 })
+	})
+	require.Equal(t, cluster.startGateway(0).submitPayment(submitted, http.StatusOK).Reason, "expired")
 }

@@ -34,4 +34,4 @@ They now count from the first close at which the reservation was overdue. The ga
 The rule reads only the times of closed days, so no encoding changes. Keeping the refund as an outcome for the payer to record was rejected: it would have no entry in history for the outcome's position to name.
 
 `TestCallGetsExpiredAfterAHaltThatOutlastsTheDuplicateWindow` was the expected failure. `TestCallEndsOnceTheLedgerHasRefundedItsReservation` now has two such halts with one block between them, after which 504 is still the true answer.
-The cost is that a reservation which nobody can release may be refunded one close later.
+On real processes, a call across a halt of 42 s with days of 5 s got 504 before, and gets `expired` now. The cost is that a reservation which nobody can release may be refunded one close later.

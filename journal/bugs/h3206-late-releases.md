@@ -17,8 +17,10 @@ The collector's poll every 5 ms still asks one replica. It is a hint, which the 
 **Offline blocks.** A release repeats the transfer, and the ledger holds only its hash. From protocol version 6, the ledger itself refunds a dated payment that is still reserved when its day leaves the duplicate window.
 An undated one stayed reserved until the archive file was back, or the payer sent it again. While the search of history fails, the payer's gateway now scans the undated records of its outbox, which are in order of position,
 and pauses nine times as long between scans. A key for each position was rejected, since it would add an index entry to every instant payment and change the index's format.
-`TestUndatedReservationWhoseBlockIsOfflineIsReleased` shows it. It used to start only the payee's gateway, which cannot have the transfer, and now starts the payer's without a resend.
-No release is possible if neither a replica nor an outbox has the transfer, as for a payer that has left.
+`TestPayerReleasesAnUndatedReservationWhoseBlockIsOffline` shows it, and the reproduction passes on real processes without its dates.
+
+**Open.** No release is possible while neither a replica nor a running gateway's outbox has the transfer, as for a payer that is down or has left. With over 2,048 such reservations for one payee, its stream fails too.
+A refund by the ledger would leave the payment pending in its payer's outbox for ever. `TestUndatedReservationWhoseBlockIsOfflineIsReleased` runs only the payee's gateway, and is still expected to fail.
 
 **Tests.** `TestAbandonedReservationIsReleasedWhileTheOwnReplicaHidesIt`, `TestUnrecordedOutcomeDelaysNoRelease`, `TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases` and `TestOneFaultyPageDecidesNothing`.
 
