@@ -223,3 +223,12 @@ A third review, by a model that wrote none of these changes, checked the later o
 `TestCheckFindsLateCopiesAtReleasedGateways` needs v0.4.0 to pay a late copy, which the random proxies caused 3 to 8 times in a run, and 0 to 3 times beside two other runs on two cores. It failed twice in six such runs.
 It now also has six clients whose copy always follows its 404, and found 23 to 33 in five runs beside four others. Its assertion is unchanged, but it no longer shows that the random clients alone reach the case.
 The author of the third review made this change, and nobody has checked it.
+
+The same review read the removed lines of the tests that changed from ad509575 to 1c1b9cd0. Those not listed turn an expected failure into a test with its bound, or follow a changed interface.
+
+| Change | Verdict |
+|---|---|
+| The offline reservation: the payer's gateway starts in place of the payee's (21bb83b7) | **Weaker.** The old case still fails, and had no test. Its author has restored it as an expected failure of H3206 |
+| The call after a long halt (b3b8306f) | As strict: the old case now requires `expired`, and the 504 has a case of its own |
+| The expected failure of an agent's defunding became a test of the opposite (fa56ed68) | The old test was wrong. The list of promises excepts defunding from the owner's sole right to debit |
+| The participant's rotation no longer requires a restart (e998a737) | It follows the fix of M3404 |
