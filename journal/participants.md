@@ -52,7 +52,7 @@ The release of overdue reservations used the same function. `TestParticipantDeci
 
 - Each bank code takes a motion, so 500 banks with IBANs take one vote and 500 motions. An applicant could carry its codes.
 - Nothing has been measured with 31 voters, on separate machines, or above 1,000 participants. With 10,000, the polls of idle gateways need a push or a longer interval.
-- In the scenario, a gateway sends about 17 queries a second. Most are polls, which do not slow down when the voters are busy. On saturated CPUs recovery is slow: see [below](#1000-participants-on-one-machine).
+- In the scenario, a gateway sends about 17 queries a second. About half are polls, which [slow down](bugs/r2043-polls-of-participants.md) at most fourfold when the voters are busy.
 - The simulator and the reference checker have no participants; the scenario in `internal/testing/participants` and the command tests cover them.
 - A link tells the payer the payee's previous block. See [W1790](bugs/w1790-link-shows-a-block.md).
 - `keys hand-over` of a former participant's key opens its envelopes online, but not in an offline export or statement unless the member has a retired key of its own.

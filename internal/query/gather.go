@@ -37,6 +37,8 @@ type replicaRanking struct {
 	rotation        int
 	demotedUntil    map[protocol.MemberID]time.Time
 	distrustedUntil map[protocol.MemberID]time.Time
+	// queues is nil unless the member is a participant.
+	queues *queueMeter
 }
 
 func (r *replicaRanking) listReplicas(committee *protocol.Committee) []protocol.MemberID {
@@ -97,7 +99,7 @@ type candidate struct {
 // updateSlowness sets isSlow of a running attempt. copyCount is the number of slow attempts that may still receive their answers.
 func (c *candidate) updateSlowness(ranking *replicaRanking, now time.Time, copyCount int) {
 	isStalled, age := c.progress.isStalled(now), now.Sub(c.startTime)
-	if c.isSlow || age < hedgeDelay {
+	if c.isSlow || age < ranking.queues.scaleInterval(hedgeDelay) {
 		return
 	}
 	isStalled = isStalled || !c.progress.isPage.Load() || !ranking.mayDeferHedge(c.replica)

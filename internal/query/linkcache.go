@@ -51,10 +51,10 @@ func (l *linkCache) addPageEnd(sequence protocol.Sequence) {
 	}
 }
 
-// waitToFollow spaces the reads at the head. Each costs f+1 queries, and thousands of participants may follow.
-func (l *linkCache) waitToFollow(ctx context.Context) error {
+// waitToFollow spaces the reads at the head by interval. Each costs f+1 queries, and thousands of participants may follow.
+func (l *linkCache) waitToFollow(ctx context.Context, interval time.Duration) error {
 	l.mutex.Lock()
-	delay := max(followInterval-time.Since(l.followTime), 0)
+	delay := max(interval-time.Since(l.followTime), 0)
 	if delay == 0 || time.Until(l.followTime) <= 0 {
 		l.followTime = time.Now().Add(delay)
 	} else {

@@ -139,7 +139,7 @@ func (r *Reader) readLinkedEntries(ctx context.Context, first, last protocol.Seq
 		}
 		isFollowing := pageEnd == HeadSequence && last >= HeadSequence
 		if isFollowing && mayShare {
-			if err := r.links.waitToFollow(ctx); err != nil {
+			if err := r.links.waitToFollow(ctx, r.ScalePollInterval(followInterval)); err != nil {
 				return nil, 0, err
 			}
 		}

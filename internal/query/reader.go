@@ -42,6 +42,7 @@ func NewReader(genesis *protocol.Committee, transport Transport, preferred proto
 	reader.epochs.Store(protocol.NewEpochs(genesis))
 	if genesis.IsParticipant(preferred) {
 		reader.links = &linkCache{}
+		reader.ranking.queues = &queueMeter{samples: make(map[protocol.MemberID]responseSample)}
 	}
 	return reader
 }
@@ -88,9 +89,13 @@ func (r *Reader) retryAcrossEpochs(attempt func(*protocol.Committee) error) erro
 // sendQuery returns the unverified answer of replica.
 func (r *Reader) sendQuery(ctx context.Context, committee *protocol.Committee, replica protocol.MemberID, query Request) ([]byte, error) {
 	query.Epoch = committee.Epoch
+	startTime := time.Now()
 	data, err := r.transport(ctx, int(replica), protocol.Encode(&query))
 	if err != nil {
 		return nil, err
+	}
+	if query.isImmediate() && len(data) < minProgressSize {
+		r.ranking.queues.recordResponse(committee, replica, time.Since(startTime))
 	}
 	var response Response
 	if err := protocol.Decode(data, &response); err != nil || len(response.Proofs) == 0 {

@@ -45,7 +45,7 @@ type sweepTask struct {
 	lastFailure error
 }
 
-// Run sweeps until ctx ends. Once a second, reportFailure receives the errors of the latest sweeps, or nil.
+// Run sweeps until ctx ends. After each poll, reportFailure receives the errors of the latest sweeps, or nil.
 func (s *Service) Run(ctx context.Context, reportFailure func(error)) {
 	current := &sweeper{Service: s}
 	outgoing := &sweepTask{
@@ -74,11 +74,15 @@ func (s *Service) Run(ctx context.Context, reportFailure func(error)) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.followFeed(ctx) })
-	for wait.Sleep(ctx, sweepInterval) == nil {
+	for interval := sweepInterval; wait.Sleep(ctx, interval) == nil; {
 		if s.config.Client.GetEpochs().Latest().Version < payment.AcceptanceVersion {
 			continue
 		}
 		counts := s.queryCounts(ctx)
+		interval = sweepInterval
+		if counts == (payment.MemberPosition{}) {
+			interval = s.config.Reader.ScalePollInterval(sweepInterval)
+		}
 		var failure error
 		for _, task := range tasks {
 			task.startUnlessRunning(ctx, counts, &running)
