@@ -11,7 +11,6 @@ import (
 	"mirova.example/viewsync/internal/core/governance"
 	"mirova.example/viewsync/internal/payments/ledger"
 	"mirova.example/viewsync/internal/protocol"
-	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -19,10 +18,6 @@ import (
 const (
 	// maxCostRatio bounds the execution time of any load over that of transfers of equal weight.
 	maxCostRatio = 10
-	// maxExpensiveCostRatio is 1.5 times what was measured for known issue R1301, so that its loads cannot grow unnoticed.
-	maxExpensiveCostRatio = 23
-	// workerCoreCount is the number of cores from which transfers run on all of their workers.
-	workerCoreCount = 4
 	// quotaWeight is what one of 31 members may have in flight by default.
 	quotaWeight = 1 << 20
 	// A replica charges a member's query budget these, and the size of the answer.
@@ -37,11 +32,6 @@ const (
 	ownChangeBurst  = 8
 	closeTimeMotion = "close-time %02d:%02d CET-1CEST,M3.5.0,M10.5.0/3"
 )
-
-// expensiveLoadNames lists the loads of known issue R1301. They exceed maxCostRatio from workerCoreCount cores on.
-var expensiveLoadNames = []string{
-	"instruction/funding", "instruction/defunding with held IDs", "governance/propose parameter", "governance/propose suspension", "governance/announce",
-}
 
 // A load prepares its worst case, and returns its weight and the function that executes it.
 type load struct {
@@ -87,7 +77,6 @@ func newAgedDriver(b *testing.B, version protocol.Version) *driver {
 // BenchmarkCostPerWeight reports the time of each load as a multiple of that of transfers of equal weight. Each run
 // begins with a restart, so no cache is filled. Use -benchtime 5x.
 func BenchmarkCostPerWeight(b *testing.B) {
-	highestExpensiveRatio := 0.0
 	for version := protocol.Version2; version <= protocol.MaxVersion; version++ {
 		b.Run(fmt.Sprint("version=", version), func(b *testing.B) {
 			d := newAgedDriver(b, version)
@@ -116,24 +105,12 @@ func BenchmarkCostPerWeight(b *testing.B) {
 					ratio := getMedian(costs) / getMedian(transferCosts)
 					b.ReportMetric(0, "ns/op")
 					b.ReportMetric(getMedian(costs)*quotaWeight/1e6, "ms/MiB")
-					if b.ReportMetric(ratio, "transfers"); slices.Contains(expensiveLoadNames, measured.name) && runtime.GOMAXPROCS(0) >= workerCoreCount {
-						highestExpensiveRatio = max(highestExpensiveRatio, ratio)
-						checkCostRatio(b, ratio, maxExpensiveCostRatio)
-					} else {
-						checkCostRatio(b, ratio, maxCostRatio)
+					if b.ReportMetric(ratio, "transfers"); ratio > maxCostRatio {
+						b.Errorf("the load costs %.1f times as much as transfers of equal weight, expected at most %d", ratio, maxCostRatio)
 					}
 				})
 			}
 		})
-	}
-	if highestExpensiveRatio > 0 {
-		knownbug.ExpectFailure(b, "R1301", func(t testing.TB) { checkCostRatio(t, highestExpensiveRatio, maxCostRatio) })
-	}
-}
-
-func checkCostRatio(t testing.TB, ratio float64, maxRatio int) {
-	if ratio > float64(maxRatio) {
-		t.Errorf("the load costs %.1f times as much as transfers of equal weight, expected at most %d", ratio, maxRatio)
 	}
 }
 
