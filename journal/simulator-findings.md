@@ -128,6 +128,6 @@ Every seed had Byzantine replicas, and none failed. No correct replica of the 60
 | 11acc463 | 4 to 10 | 21100001 | 60,000 | 15.1 s |
 | 5a0e4797 | 4 to 10 | 21200001 | 19,820 | 16.6 s |
 | 05b86092 | 100 | 22000001 | 15 | 2.3 s |
-| 11acc463 | 100 | 22100001 | 11 | 32.5 s, in seed 22100006, which was not examined |
+| 11acc463 | 100 | 22100001 | 11 | 32.5 s, in seed 22100006: [R3951](bugs/r3951-backlog-outlasts-the-grace-period.md) |
 
 A seed of 100 replicas took one to four minutes on a busy machine, and up to 6.5 GB.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/internal/config"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -92,6 +93,27 @@ func TestCallersBeyondTheConnectionLimitAreAnswered(t *testing.T) {
 			waitForCallers()
 		})
 	}
+}
+
+// A connection for each retry takes the CPU time that a busy firm needs to work off the backlog of a stall.
+func TestCallersBeyondTheConnectionLimitRetryWithoutNewConnections(t *testing.T) {
+	t.Parallel()
+	const callerCount, retryCount = 200, 3
+	cluster, _ := startWithCustomReplica(t, func(command *exec.Cmd) { limitOpenFiles(command, 400) })
+	directory, err := config.LoadDirectory(config.GetReplicaPath(cluster.Directory, 3))
+	require.NoError(t, err)
+	cluster.Pause(0, 1)
+	refusedCount, waitForCallers := startRetryingCallers(t, directory, directory.Self.GatewayAddress, callerCount)
+	require.WaitUntil(t, detectionTimeout, "calls are refused", func() bool { return refusedCount.Load() > retryCount*callerCount })
+	cluster.Resume(0, 1)
+	waitForCallers()
+	overflowCount, err := cluster.SumCounter(t.Context(), 3, "viewsync_gateway_connection_overflows_total")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "R3304", func(t testing.TB) {
+		if overflowCount > callerCount {
+			t.Errorf("%d callers opened %v connections beyond the limit, expected at most one each", callerCount, overflowCount)
+		}
+	})
 }
 
 func TestSilentConnectionsOfTheCallersOwnHostDoNotLockItOut(t *testing.T) {

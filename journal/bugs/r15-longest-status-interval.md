@@ -37,6 +37,18 @@ So the bound needs all three: a low start, a low floor, and less than the quarte
 gives 48 of the required 70 Mbit/s in the first 3 s, and a floor of 32 KiB/s gives 4 of the required 10 under jitter. None was kept.
 A leader that declined history would pass this schedule only: requests for chunks of 64 KiB give a ratio of 2.03.
 
+A third round found a cause that the others had missed. In the stored schedule the pacer never probes: the requester gets one small response at a time, which fits its burst of 16 KiB.
+So a lower floor, a lower start and a deeper cut changed no figure by themselves.
+
+| Attempt, each with those above it | Of 24 seeds, over 1.5 | Highest ratio | The pacer's tests |
+|---|---|---|---|
+| None | 13 | 2.66 | Pass |
+| Any bulk write starts a round | 13 | 2.66 | One fails, with a queue of 26.7 ms against 25 |
+| Below 512 KiB/s of throughput, a floor of a twentieth; bursts of one write below 256 KiB/s | 8 | 1.84 | The same |
+| A queue cuts the rate to a quarter of the throughput | 1 | 1.58 | Transfers get 9 of the required 28 Mbit/s beside feigned queues, and 519 of 768 on a fast link |
+
+The last nearly meets the bound, but lets faulty peers slow a rejoin, so none was kept.
+
 ## Independent check
 
 The original case of the status interval passes on real processes. No existing test changed.

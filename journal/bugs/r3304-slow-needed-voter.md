@@ -30,3 +30,6 @@ So the number of voters only lowers the limit and lengthens the stalls. A firm m
 That limit could not be set on those machines.
 
 **Wrong guess.** The simulator showed the symptom at first, with 6.5 s against 0.8. Its gateway had sent a backlog as one request for each payment, which the real one does not.
+
+**Test.** `TestCallersBeyondTheConnectionLimitRetryWithoutNewConnections` is expected to fail: during a stall, 200 callers opened 1,437 connections beyond the limit. It shows that cause, but not the wait of 10 s,
+which needs thousands of callers that saturate their cores.

@@ -6,3 +6,5 @@
 - **State.** Partly fixed: 4.4 / 7.1 / 7.8 s. [The timeline](../rejoin-timeline.md) has the changes, and what is left.
 - **Retrying callers.** [Smaller runs](../gateway-priority.md#the-other-members-wait-during-that-start) found no regression against v0.5.0. The delay came from the CPU that the callers shared with the replica.
 - **Tests.** `TestScansEqualTheirDefinitions`, `TestRealisticIDsEqualTheirDefinition`, `TestRestoreReusesBalancePagesAndKeepsOpenSnapshots`.
+- **Expected failure.** `TestGenesisOfAHundredMillionAccountsFitsTheTimeOfARejoin` measures the bytes that an opening account allocates, and scales them by the rate of those machines. It is an estimate:
+  the real rejoin needs over 5 GB, and its time depends on how fast the host provides fresh memory. The delay by retrying callers has no test, since it needs their cores to be saturated.
