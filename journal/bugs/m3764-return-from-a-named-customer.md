@@ -19,3 +19,4 @@ A gateway signs that form if `debtor` is a customer's IBAN that differs from the
 
 **Tests.** `TestReturnFromANamedCustomerDebitsTheCurrentSettlementAccount`, which was expected to fail, and `TestReturnThatNamesNoMemberDebitsTheCurrentAccountAndCreditsOnlyThePayer`.
 Three tests of the ledger signed returns without that member, which no gateway did, and now name it. The checker's model of the ledger has the rule, and its random returns have both forms.
+On four real replicas that were upgraded from v0.5.0, a payer's gateway of v0.5.0 delivered such a return with both IBANs, and a payee's answered its resend with the first outcome.

@@ -15,3 +15,4 @@ which waits 2 s at most and then gets the earlier answer. Reporting a rejection 
 to release was rejected: without a successor, the settlement agent could never defund its amount.
 
 **Tests.** `TestGatewayReleasesAnInheritedReservation`, whose end was expected to fail, and `TestSuccessorFindsTheDecisionsThatItsPredecessorDidNotRecord`. Expected failure: `TestSuccessorReportsAReservationWhosePayerAndPayeeHaveLeft`.
+On five real replicas, the successor reported an acceptance after the removal as `account_blocked` and a release as `expired`, also after its restart.
