@@ -15,3 +15,6 @@ The other clients, their seeds, the duration and the assertions are unchanged. O
 **Test.** `TestPromisesHoldUnderFaults` with seeds 1 to 4, in two processes that shared two cores. Before the fix, 16 runs lacked `batch-order` four times and `opened-once` once. With it, all 32 runs passed.
 
 **Limit.** With four runs on one core, a request takes longer than the test's duplicate window of 2 s, so each fencing token has expired when it is used. The runs then fail, as they did before, because a client cannot pay.
+
+The instant runs have such a limit too. Seed 22 halts the cluster at once, and keeps one bank's gateways down for most of the run. With three runs on two cores, it lacked a kind of outcome in 3 of 8 runs,
+both on ad509575 and on a later build. No promise was broken. CI runs seed 1.
