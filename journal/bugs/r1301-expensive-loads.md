@@ -3,7 +3,7 @@
 **Found by** a review of weakened tests. [Workers and one hash pass](../staged-execution.md) made transfers up to twice as fast, and no other load. 39077a2a then changed the unit of `BenchmarkCostPerWeight` so that it passed.
 The unit is again a transfer of the same version, on all cores.
 
-**Causes and fixes.** No result, snapshot or hash changes. The first profiles had looked flat, because they included the benchmark's restarts.
+**Causes and fixes.** No result, snapshot or hash changes.
 
 | Cause | Share of its load | Fix |
 |---|---|---|
@@ -22,8 +22,8 @@ The unit is again a transfer of the same version, on all cores.
 
 Under version 5 the medians of three runs are 6.0 to 8.6, but one run had 12.4 for fundings and one 10.7 for defundings. Each figure is the median of only three executions, and two further benchmarks ran on other cores.
 
-**What remains.** The benchmark still fails in most runs, by a load that the list of five had omitted: reading each of 3,650 days after a restart took 9.4 to 10.7, against 8.2 to 11.4 before.
-Two thirds of that decode, encode and hash the days without blocks, once for each start. Allocating their buffers at once gained little. Decisions on motions reach 8 to 10.3.
+**What remains.** The benchmark still fails in most runs, as it did before, by a load outside those five, now at 10.3 to 10.7. By its position in the output and by local runs, that is the read of each of 3,650 days after a restart.
+Two thirds of that decode, encode and hash the days without blocks, once for each start. Allocating their buffers at once gained little. Decisions on motions reach 9.8.
 
 **Cost.** The hash chains take 512 KiB from the first funding on. A new agent's first 16,384 transfers still make the lookups, which took a quarter of their time.
 
