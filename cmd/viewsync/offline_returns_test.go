@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"mirova.example/viewsync/client"
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
@@ -59,4 +60,22 @@ func TestOfflineStatementMarksEachFalseReturn(t *testing.T) {
 	for _, rows := range [][][]string{online, offline} {
 		require.Equal(t, listColumn(rows, len(rows[0])-1), "  unknown_original unknown_original return_exceeds_original ")
 	}
+}
+
+// H3924
+func TestOfflineStatementReadsBlocksFromBeforeTheMemberJoined(t *testing.T) {
+	const joiner = 4
+	c := startGovernedCluster(t, 1)
+	c.submitPayment(0, "before", 0, 1)
+	c.decideProposal("add-observer "+c.getPath(joiner, config.DescriptorFileName), 0, 1, 2)
+	require.NoError(t, c.Start(joiner))
+	// The statement of a later day reads each earlier block only for the check of returns.
+	futureDate := time.Now().UTC().AddDate(0, 0, 2).Format(time.DateOnly)
+	require.WaitUntil(t, testTimeout, "the joiner has the whole history", func() bool {
+		return strings.Contains(runViewsync(t, c.getArguments(joiner, "export payments")...).stdout, "before")
+	})
+	date := parseRows(t, c.runCommand(0, "statement --date current"), statementHeader)[0][1]
+	require.NoError(t, c.Stop(joiner))
+	requireFailure(t, futureDate, c.getArguments(joiner, "statement --offline --date "+futureDate)...)
+	requireContains(t, c.runCommand(joiner, "statement --offline --date "+date), "opening_balance")
 }

@@ -42,7 +42,8 @@ func newAuditedHistory(audited *ledger.Ledger, member protocol.MemberID) *audite
 
 // isWithinWindow reports whether a payment in block sequence can be returned on date, unless a vote changes the window.
 func (h *auditedHistory) isWithinWindow(sequence protocol.Sequence, date payment.Date) bool {
-	caller := application.Context{Member: int(h.decoder.member), Sequence: uint64(sequence)}
+	// The statement's member may have joined after that block, but every ledger has member 0.
+	caller := application.Context{Member: 0, Sequence: uint64(sequence)}
 	read := func(query []byte) payment.Result {
 		// A ledger of protocol version 1 gives no response, and its blocks have no day.
 		response, _ := h.ledger.Query(caller, query)
