@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -78,4 +79,23 @@ func TestOfflineStatementReadsBlocksFromBeforeTheMemberJoined(t *testing.T) {
 	require.NoError(t, c.Stop(joiner))
 	requireFailure(t, futureDate, c.getArguments(joiner, "statement --offline --date "+futureDate)...)
 	requireContains(t, c.runCommand(joiner, "statement --offline --date "+date), "opening_balance")
+}
+
+// M3925
+func TestStatementRefusesAnArchiveThatEndsBeforeTheMemberJoined(t *testing.T) {
+	const joiner = 4
+	c := startGovernedCluster(t, 1)
+	c.submitPayment(0, "before", 0, 1)
+	arguments := "statement --archive-only --date " + parseRows(t, c.runCommand(0, "statement --date current"), statementHeader)[0][1]
+	c.runCommand(0, "archive")
+	c.decideProposal("add-observer "+c.getPath(joiner, config.DescriptorFileName), 0, 1, 2)
+	require.NoError(t, c.Start(joiner))
+	require.WaitUntil(t, testTimeout, "the joiner has the whole history", func() bool {
+		return strings.Contains(runViewsync(t, c.getArguments(joiner, "export payments")...).stdout, "before")
+	})
+	require.NoError(t, c.Stop(joiner))
+	require.NoError(t, os.RemoveAll(c.getPath(joiner, "archive")))
+	require.NoError(t, os.CopyFS(c.getPath(joiner, "archive"), os.DirFS(c.getPath(0, "archive"))))
+	requireFailure(t, "before member 4 joined", c.getArguments(joiner, arguments)...)
+	requireContains(t, c.runCommand(0, arguments), "opening_balance")
 }

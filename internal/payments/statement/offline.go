@@ -106,6 +106,9 @@ func (s *AuditSource) auditDay(ctx context.Context, request Request, spool *bufi
 	described.returnChecker = newReturnChecker(history, request.Member, request.Opener)
 	described.splitReassignment(maxReassigned)
 	if !day.IsClosed {
+		if member := int(request.Member); member >= len(day.Members) || day.GetMemberNumber(member) != member {
+			return nil, fmt.Errorf("the history ends at block %d, before member %d joined; complete the history, or ask the gateway", report.LastSequence, member)
+		}
 		answer, queryError := s.Ledger.Query(application.Context{Member: int(request.Member)}, payment.AppendReadDay(nil, payment.CurrentDay))
 		current, decodeError := payment.DecodeResult(answer)
 		described.closingBalance, described.end.Sequence, err = current.Balance, report.LastSequence+1, errors.Join(queryError, decodeError)
