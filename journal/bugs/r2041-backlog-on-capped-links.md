@@ -36,5 +36,6 @@ None drained in time, and the longer wait would lengthen the bound of a payment,
 The simulator does not show it. With 31 replicas at one site and the standard load, every link fell to 105 Mbit/s, which is 120 less the overhead of TCP and TLS. None of 21 seeds changed the view in the next 5 s,
 with queues of 1 to 20 ms for each connection. The p99 was 175 to 315 ms. The scenario itself was not repeated, since it needs 32 quiet cores.
 
-Later, on 32 quiet cores, the scenario passed all of eight runs without a view change, four of ad509575 and four of 9ccfa480. At the earlier rate of one in three, that has a chance of 4%.
+Later, on 32 cores that ran nothing else, the scenario passed all of 16 runs without a view change: four each of ad509575 and 217505ec, and eight of 9ccfa480. At the earlier rate of one in three, that has a chance of 0.2%.
+The p99 was 85 to 124 ms, and missed its target of 100 ms in eight runs. Seven of those were the second of an alternating pair, whichever commit that was.
 No test can be expected to fail, since neither the simulator nor the scenario shows the bug any more. The scenario remains its test.
