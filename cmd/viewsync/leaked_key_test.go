@@ -3,10 +3,13 @@ package main
 import (
 	"context"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/spf13/cobra"
 
+	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -34,4 +37,21 @@ func TestRotationThatTimesOutCompletesWithTheGatewayKey(t *testing.T) {
 	}
 	requireContains(t, c.runCommand(1, "keys rotate"), "has new keys")
 	requireContains(t, participant.runCommand("statement --date current"), "for opening")
+}
+
+// M3923.
+func TestTimeoutWithoutAGatewayKeyIsReportedAsATimeout(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	participant, _, _ := c.admitParticipants()
+	require.NoError(t, os.Remove(filepath.Join(participant.path, config.GatewayKeyFileName)))
+	command := newMemberCommand(&cobra.Command{Annotations: map[string]string{gatewayKeyAnnotation: "true"}}, func(run *memberRun, _ []string) error {
+		timeout := run.timeout
+		defer func() { run.timeout = timeout }()
+		run.timeout = 0
+		return run.callCluster(func(ctx context.Context) error { return ctx.Err() })
+	})
+	command.SetArgs([]string{"--dir", participant.path})
+	command.SetOut(io.Discard)
+	command.SetErr(io.Discard)
+	require.ErrorIs(t, command.ExecuteContext(t.Context()), context.DeadlineExceeded)
 }

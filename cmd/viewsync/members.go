@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -62,7 +63,11 @@ func newMemberCommand(command *cobra.Command, execute func(*memberRun, []string)
 			return err
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "%v\nTrying again with %s, in case another holder of %s obstructs the command.\n", err, config.GatewayKeyFileName, config.ClientKeyFileName)
-		return executeWith(membership.OpenWithGatewayKey, arguments)
+		retryErr := executeWith(membership.OpenWithGatewayKey, arguments)
+		if run.Member == nil && errors.Is(retryErr, fs.ErrNotExist) {
+			return err // Only a separate gateway has that key.
+		}
+		return retryErr
 	}
 	return command
 }
