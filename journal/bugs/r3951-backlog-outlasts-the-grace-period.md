@@ -32,3 +32,4 @@ Small blocks help, presumably because a prepared one survives the view change. B
 for every voter. So none was kept. A longer grace period would lengthen every run of faulty leaders. A header that names only the end of each lane, or a NEW-VIEW through relays, would be a change of the protocol.
 
 **Test.** `TestCorrectLeaderOnASlowLinkCommitsTheBacklogOfFaultyLeaders` is expected to fail with 19 voters on 10 Mbit/s. Its control on 100 Mbit/s passes.
+v0.5.0 has the bug too: it replaces five correct leaders in that test.
