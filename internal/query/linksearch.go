@@ -45,14 +45,27 @@ func (r *Reader) runFetchWithSearch(
 // searchLastLink reads the blocks from last down to first until one concerns the participant. The cache then has that block as a
 // page end, and the later ones as an empty range. A repeated call continues where the previous one has failed.
 func (r *Reader) searchLastLink(ctx context.Context, first, last protocol.Sequence) error {
-	blockCount := protocol.Sequence(MaxLinkSearchBlocks)
-	for end := r.links.skipEmptyRange(last); end >= max(first, 1); {
+	for blockCount := protocol.Sequence(MaxLinkSearchBlocks); ; {
+		end := r.links.skipEmptyRange(last)
+		if end < max(first, 1) || r.links.findPageEnd(first) <= last {
+			return nil
+		}
 		start, timeout := end-min(end-first, blockCount-1), linkSearchDelay
 		if start == end {
 			timeout = attemptTimeout
 		}
+		// A download outlasts the timeout of its step, and the next step waits for it.
+		fetch, isNew := r.links.getFetch(start, end, true)
+		if !isNew {
+			if _, err := fetch.waitForEntries(ctx, start, end); err != nil {
+				return err
+			}
+			continue
+		}
 		stepContext, cancel := context.WithTimeout(ctx, timeout)
-		page, err := r.fetchLinkedHistory(stepContext, start, end, nil, func(*LinkedHistory) bool { return false })
+		_, err := r.links.runFetch(stepContext, fetch, func(ctx context.Context) (*receivedHistory, error) {
+			return r.fetchSearchPage(ctx, start, end, last)
+		})
 		cancel()
 		if err != nil && (start == end || ctx.Err() != nil) {
 			return err
@@ -60,17 +73,21 @@ func (r *Reader) searchLastLink(ctx context.Context, first, last protocol.Sequen
 		if err != nil {
 			// A replica refuses a range that a slow archive cannot deliver in time. One of v0.5.0 searches only a single block.
 			blockCount = max(blockCount/4, 1)
-			continue
 		}
-		if len(page.Entries) > 0 {
-			linked := page.Entries[len(page.Entries)-1].Sequence
-			r.links.addPage(start, &page.LinkedHistory)
-			r.links.addPageEnd(linked)
-			r.links.addEmptyRange(linked+1, last)
-			return nil
-		}
-		r.links.addEmptyRange(start, last)
-		end = max(start, 1) - 1
 	}
-	return nil
+}
+
+// fetchSearchPage reads the blocks start to end, and adds the result to the cache. No block after end up to last concerns the participant.
+func (r *Reader) fetchSearchPage(ctx context.Context, start, end, last protocol.Sequence) (*receivedHistory, error) {
+	page, err := r.fetchLinkedHistory(ctx, start, end, nil, func(*LinkedHistory) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	if len(page.Entries) > 0 {
+		linked := page.Entries[len(page.Entries)-1].Sequence
+		r.links.addPageEnd(linked)
+		start = linked + 1
+	}
+	r.links.addEmptyRange(start, last)
+	return page, nil
 }

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"mirova.example/viewsync/internal/protocol"
 	"mirova.example/viewsync/internal/query"
+	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -93,5 +95,35 @@ func TestSearchOfASlowArchiveContinuesAfterATimeout(t *testing.T) {
 			}
 			require.Equal(t, reader.CountFollowedLinks() > linkCount, true)
 		}
+	})
+}
+
+// H3981
+func TestSearchKeepsADownloadThatOutlastsItsStep(t *testing.T) {
+	const linkedSequence, offlineSequence, downloadTime = 15*sparseInterval + 1, 16*sparseInterval + 1, 2500 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		f := newParticipantFixture(t)
+		for replica, handler := range f.handlers {
+			config := handler.config
+			config.Source = offlineSource{config.Source, offlineSequence}
+			f.handlers[replica] = NewHandler(config)
+		}
+		var downloadCount atomic.Int64
+		reader := query.NewReader(f.committee, func(ctx context.Context, replica int, payload []byte) ([]byte, error) {
+			answer, err := f.handlers[replica].HandleQuery(ctx, getClientKey(sparseMember), payload)
+			var request query.Request
+			if protocol.Decode(payload, &request) != nil || request.Kind != query.KindLinkedHistory || request.First > linkedSequence || request.Last >= offlineSequence {
+				return answer, err
+			}
+			downloadCount.Add(1)
+			start := time.Now()
+			query.ReportReceivedSize(ctx, func() uint64 { return 600 * uint64(time.Since(start).Milliseconds()) })
+			return answer, errors.Join(err, wait.Sleep(ctx, downloadTime))
+		}, sparseMember)
+		instructions, err := readRange(t.Context(), reader, linkedSequence-2, offlineSequence-1)
+		require.NoError(t, err)
+		require.Equal(t, len(instructions), 2)
+		// Any download of over 2 s is hedged once.
+		require.Equal(t, downloadCount.Load(), 2)
 	})
 }
