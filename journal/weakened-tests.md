@@ -232,3 +232,13 @@ The same review read the removed lines of the tests that changed from ad509575 t
 | The call after a long halt (b3b8306f) | As strict: the old case now requires `expired`, and the 504 has a case of its own |
 | The expected failure of an agent's defunding became a test of the opposite (fa56ed68) | The old test was wrong. The list of promises excepts defunding from the owner's sole right to debit |
 | The participant's rotation no longer requires a restart (e998a737) | It follows the fix of M3404 |
+
+A further review, by a model that wrote none of these changes, disabled the rule behind each of these tests.
+
+| Change | Verdict |
+|---|---|
+| `TestSearchForAParticipantsEarlierBlockEndsInTime`: 10 and 40 blocks, from 2 (6ef44717) | As strict. The time limit is unchanged, and the test fails without the deadline of either search |
+| `TestGatewaysHaveTimeToReleaseAReservationAfterShortDays` (b3b8306f) | **Weaker.** It fails without the delay, but no test of the ledger's package failed when the refund ignored the deadline. Restored by `TestCloseBeforeTheDeadlineDoesNotStartTheAbandonmentDelay` |
+| The checker's model of that refund (b3b8306f) | As strict. `TestBothLedgersAgreeOnReservationsAndSettlementAccounts` fails if the ledger ignores the deadline, compares it with the block's time, omits the delay or waits 29 s |
+| `TestCallEndsOnceTheLedgerHasRefundedItsReservation`: two halts, from one (b3b8306f) | As strict, from reading. It still requires the message and one outcome record, and now the 504 too. The old case requires `expired` in a test of its own |
+| `TestParticipantsGatewayPaysAfterARotationWithoutARestart` (e998a737, 2c92498b) | Stricter, from reading. The load, the 4 s and the absence of `gateway_cannot_pay` remain, and it adds a single start and a resend. The proof of the outbox has a test of its own |

@@ -35,3 +35,6 @@ The rule reads only the times of closed days, so no encoding changes. Keeping th
 
 `TestCallGetsExpiredAfterAHaltThatOutlastsTheDuplicateWindow` was the expected failure. `TestCallEndsOnceTheLedgerHasRefundedItsReservation` now has two such halts with one block between them, after which 504 is still the true answer.
 On real processes, a call across a halt of 42 s with days of 5 s got 504 before, and gets `expired` now. The cost is that a reservation which nobody can release may be refunded one close later.
+
+**Independent check.** No find on real processes. After a halt of nine business days, all 12 waiting calls got `expired`. The ledger refunded the 8 dated reservations of a payer that stayed down, whose gateway later released its 4 undated ones.
+The sum of the balances was unchanged, and `verify` passed on all four replicas, of which one had restarted and one had lost its disk meanwhile.

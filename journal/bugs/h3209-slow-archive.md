@@ -19,3 +19,5 @@
 - **Tests.** `TestParticipantReadsEarlierBlocksWhileALaterOneIsOffline` was the expected failure, and `TestSearchOfASlowArchiveContinuesAfterATimeout` is new. The reproduction on real processes passes.
   `TestSearchForAParticipantsEarlierBlockEndsInTime` required a refusal for two blocks, which now have an answer. It asks for 10 and for 40, with the same time limit.
 - **Cost.** Such a statement takes 2 s more, and f+1 replicas read the blocks after the participant's last payment of that day. With a slow archive or replicas of v0.5.0, the steps shrink to as little as one block.
+- **Independent check.** On real processes, six days were read at once with three choices of offline files, while one voter of four omitted payments from its pages and digests. Each statement equalled the one with all files online, or got 503.
+  A slow link showed H3981.

@@ -7,3 +7,4 @@
   that the replica holds, since the export would then end early. They still compare each readable manifest with the executed state. `verify` is unchanged.
 - **Test.** `TestExportIgnoresADamagedSnapshotThatItCanDoWithout` also requires the failure when no snapshot is left after a gap.
 - **Cost.** An export that starts from a snapshot other than the newest reads that twice.
+- **Independent check.** Read only, without a find. Another tester damaged stored files at random on real processes, also without a find.

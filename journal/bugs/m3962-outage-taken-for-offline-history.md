@@ -6,3 +6,4 @@
 - **Fix.** A newly found block is searched for a second time. Each search begins with a query of f+1 replicas, and has no verdict if that fails. A participant's search has no such query, so two failed reads in a row still count there.
 - **Test.** `TestReadThatAnOutageHasEndedNamesNoOfflineBlock`. The tests of true offline blocks are unchanged.
 - **Cost.** The first report of a former member's offline block comes 10 s later.
+- **Independent check.** No find. On real processes, a block that was offline was still reported. The outage was only checked by reading the code.

@@ -6,3 +6,4 @@
 - **Fix.** The second search also accepts the stated UETR.
 - **Test.** `TestStatusRequestFindsAPaymentThatExecutesBetweenItsSearches`.
 - **Not changed.** A payment that is queued at the instant of a search gets a plain `PDNG`, which is true. One that arrives in the microseconds after the last search can still get the mismatch; 360 races of a pacs.008 showed none.
+- **Independent check.** No find on real processes: 240 races gave no mismatch, as before the fix, and 18 kinds of request about a return with the `TxId` of its original got the same answers as before.

@@ -140,6 +140,22 @@ func TestGatewaysHaveTimeToReleaseAReservationAfterShortDays(t *testing.T) {
 	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 0)
 }
 
+func TestCloseBeforeTheDeadlineDoesNotStartTheAbandonmentDelay(t *testing.T) {
+	start := time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+	h := newAcceptanceHarness(t, Rules{DuplicateWindowDays: 1, Schedule: Schedule{DaySeconds: 1, Origin: start.Unix()}})
+	h.beginVersion6()
+	today := h.payer.execute(payment.AppendReadPayer(nil)).Today
+	deadline := start.Add(5 * time.Second)
+	h.payer.requireReason(encodePayment(payment.Transfer{Date: today, RequiresAcceptance: true, ExpiresAt: payment.NewDeadline(deadline)}), payment.ReasonReserved)
+	firstOverdueTime := deadline.Add(time.Hour)
+	for _, closeTime := range []time.Time{deadline, firstOverdueTime} {
+		h.block.Time = closeTime
+		require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 10)
+	}
+	h.block.Time = firstOverdueTime.Add(abandonmentDelay)
+	require.Equal(t, h.payer.execute(payment.AppendReadPosition(nil)).ReservedAmount, 0)
+}
+
 func TestSuccessorPaysOnlyAfterANewClaim(t *testing.T) {
 	h := newHarness(t, Rules{}).beginVersion2().beginVersion6()
 	successor := h.openSession(0, 1).claimFence()
