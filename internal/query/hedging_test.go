@@ -14,6 +14,7 @@ import (
 	"mirova.example/viewsync/internal/query"
 	"mirova.example/viewsync/internal/support/wait"
 	"mirova.example/viewsync/internal/testing/fixture"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 )
 
@@ -81,6 +82,30 @@ func TestPageThatArrivesSlowlyIsRarelyRequestedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCopiesOfConsecutiveSlowPagesDoNotAccumulate(t *testing.T) {
+	const pageCount, maxCopyCount = 6, 12
+	synctest.Test(t, func(t *testing.T) {
+		link := &sharedLink{bytesPerSecond: 125_000}
+		defer link.senders.Wait()
+		var copyCount atomic.Int64
+		reader := newPageReader(5, 420_000, func(ctx context.Context, _ int, response []byte) ([]byte, error) {
+			copyCount.Add(1)
+			return link.receiveResponse(ctx, response)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		for range pageCount {
+			_, err := reader.ReadBlocks(ctx, 1, 1)
+			require.NoError(t, err)
+		}
+		knownbug.ExpectFailure(t, "H3982", func(t testing.TB) {
+			if copyCount.Load() > maxCopyCount {
+				t.Errorf("the reads of %d pages requested %d copies, expected at most %d", pageCount, copyCount.Load(), maxCopyCount)
+			}
+		})
+	})
 }
 
 func TestReplicaThatSendsEndlessBytesOrNoneDelaysFewReads(t *testing.T) {
