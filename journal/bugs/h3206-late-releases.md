@@ -25,3 +25,6 @@ A refund by the ledger would leave the payment pending in its payer's outbox for
 **Tests.** `TestAbandonedReservationIsReleasedWhileTheOwnReplicaHidesIt`, `TestUnrecordedOutcomeDelaysNoRelease`, `TestOfflineReservationBlocksNeitherTheStreamNorOtherReleases` and `TestOneFaultyPageDecidesNothing`.
 
 **Cost.** Each sweep makes f+1 queries in place of one, and up to 2f+1 for a list that is changing. A reserved stream makes one more query at its start if a payment waits.
+
+**Independent check.** No find on real processes. Five undated reservations with offline blocks, one of them a pacs.008, were released 15 s after the start of a voter's gateway, behind 50,000 and behind a million undated records.
+A participant's were released too. Resends got `expired` at that gateway, at a standby that had missed the release, and after a restart.
