@@ -40,8 +40,8 @@ func ReadAccountIDs(input io.Reader, options AccountOptions) (accountIDs []strin
 	return accountIDs, err
 }
 
-// footerPattern matches what database clients print below a heading or a result, such as "(3 rows)".
-var footerPattern = regexp.MustCompile(`(?i)^(?:[-=+ ]+|\(?\d+ (?:rows?|row\(s\)|records?|accounts?|zeilen?)\b.*|(?:grand )?(?:totals?|sum|count)[: ]+\d+)$`)
+// footerPattern matches what database clients print below a heading or a result, such as "(3 rows)", and a Markdown fence.
+var footerPattern = regexp.MustCompile(`(?i)^(?:[-=+: ]+|[\x60~]{3}.*|\(?\d+ (?:rows?|row\(s\)|records?|accounts?|zeilen?)\b.*|(?:grand )?(?:totals?|sum|count)[: ]+\d+)$`)
 
 // refuseOtherThanAccount refuses a row that is no account. A file of one column has no other field that would show that.
 func (r row) refuseOtherThanAccount(heading string) error {

@@ -30,7 +30,7 @@ func TestRowsThatAreNoAccountsAreRefused(t *testing.T) {
 	accountIDs, err := ReadAccountIDs(strings.NewReader(accounts), options)
 	require.NoError(t, err)
 	require.Equal(t, strings.Join(accountIDs, " "), "SAVINGS-1 3 ROWS-3")
-	for _, row := range []string{"account", "NULL", "(3 rows)", "3 rows selected.", "(3 row(s) affected)", "+-------+", "Total", "Count: 3"} {
+	for _, row := range []string{"account", "NULL", "(3 rows)", "3 rows selected.", "(3 row(s) affected)", "+-------+", "Total", "Count: 3", "```", "~~~", ":---"} {
 		_, err := ReadAccountIDs(strings.NewReader(accounts+row+"\n"), options)
 		requireErrorPrefix(t, err, "line 5")
 	}

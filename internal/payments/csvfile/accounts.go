@@ -29,10 +29,10 @@ const (
 
 var accountColumns = []column{
 	accountColumn:       {name: "account", kind: kindIdentifier, aliases: []string{"accountid", "iban"}},
-	memberColumn:        {name: "member", kind: kindIdentifier, aliases: []string{"memberid"}, isInteger: true},
-	balanceColumn:       {name: "balance", kind: kindNumber, aliases: []string{"openingbalance"}, hasCurrency: true, isComplete: isCompleteBalance},
+	memberColumn:        {name: "member", kind: kindIdentifier, aliases: []string{"memberid"}, isInteger: true, isComplete: isCompleteInteger},
+	balanceColumn:       {name: "balance", kind: kindNumber, aliases: []string{"openingbalance"}, hasCurrency: true, isComplete: isCompleteInteger},
 	memberNameColumn:    {name: "member_name", isOptional: true},
-	accountStatusColumn: {name: "status", isOptional: true},
+	accountStatusColumn: {name: "status", isOptional: true, isComplete: isPresent},
 	currencyColumn,
 }
 

@@ -28,12 +28,12 @@ type column struct {
 	isInteger  bool
 	// hasCurrency lets the heading end in a currency, as in "Amount (EUR)".
 	hasCurrency bool
-	// isComplete is set if a shortened value could move other money. It reports whether value cannot be such a one.
+	// isComplete is set unless the column only describes a row. It reports whether value is the beginning of no other valid value.
 	isComplete func(c *truncationCheck, value string) bool
 }
 
 // currencyColumn is part of every kind of file.
-var currencyColumn = column{name: "currency", aliases: []string{"ccy", "currencycode"}, isOptional: true}
+var currencyColumn = column{name: "currency", aliases: []string{"ccy", "currencycode"}, isOptional: true, isComplete: isPresent}
 
 // header maps the columns of a file to its fields.
 type header struct {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -26,15 +25,24 @@ var (
 		regexp.MustCompile(`(?:^|[^\d.])(?P<day>\d\d?)\.(?P<month>\d\d?)\.(?:\D|$)`),
 		regexp.MustCompile(dateCueExpression + `(?P<day>\d\d?)[-./](?P<month>\d\d?)\b`),
 		regexp.MustCompile(dateCueExpression + `(?P<month>\d\d?)/(?P<day>\d\d?)\b`),
+		regexp.MustCompile(dueMonthExpression + monthExpression + `(?:\PL|$)`),
 	}
 	// rangeStartPattern matches the first date of a range, which takes the year of the last and is earlier.
 	rangeStartPattern   = regexp.MustCompile(`(?:` + dayExpression + `[. ]*` + monthExpression + `|` + monthExpression + `\.? ` + dayExpression + `|\d\d?\.\d\d?)[. ]*(?:-|to|bis|au) *` + dateMarker)
-	relativeDatePattern = regexp.MustCompile(`(?:^|\PL)(tomorrow|demain|(?:pay|payments?|execute|due|release)\b(?:.* on)?:? ` + weekdayExpression + `|next (?:week|month|` + weekdayExpression + `))(?:\PL|$)`)
+	relativeDatePattern = regexp.MustCompile(`(?:^|\PL)(tomorrow|demain|` + dueCueExpression + `(?:` + weekdayExpression + `|(?:über)?morgen|` + dayOfMonthExpression + `)|` +
+		`next (?:week|month|` + weekdayExpression + `))(?:\PL|$)`)
 	// datedWeekdayPattern matches a weekday that only introduces a date.
-	datedWeekdayPattern = regexp.MustCompile(weekdayExpression + `[, ]*(?:the )?([\d` + dateMarker + `]|` + monthExpression + `)`)
+	datedWeekdayPattern = regexp.MustCompile(weekdayExpression + `[, ]*(?:the |den )?([\d` + dateMarker + `]|` + monthExpression + `)`)
 )
 
-const weekdayExpression = `(?:mon|tues|wednes|thurs|fri|satur|sun)day`
+const (
+	weekdayExpression = `(?:(?:mon|tues|wednes|thurs|fri|satur|sun)day|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch)`
+	// dueCueExpression precedes the day on which a file is to be paid.
+	dueCueExpression = `(?:(?:pay|payments?|execute|due|release|zahlung|ausführung)\b(?:.* (?:on|am)| by)?:? |` +
+		`(?:pay|payment|execution|settlement|value|due) date[:,;| ]+)`
+	// dayOfMonthExpression matches an ordinal number that no month or noun follows.
+	dayOfMonthExpression = `(?:the )?\d\d?(?:st|nd|rd|th)(?: of (?:the|this|each) month|[.,;|"]* *$| ?[(:]| - )`
+)
 
 // checkPartialDates refuses a date without a year in title, the result of normalizeTitle, if its nearest occurrence is after
 // the business day. It also refuses a day that is named relative to the unknown day on which the title was written.
@@ -48,7 +56,7 @@ func checkPartialDates(title string, getToday func() (payment.Date, error)) erro
 	for _, pattern := range partialDatePatterns {
 		for _, match := range pattern.FindAllStringSubmatch(title, -1) {
 			month := parseMonth(match[pattern.SubexpIndex("month")])
-			day, _ := strconv.Atoi(match[pattern.SubexpIndex("day")]) // The group has only digits.
+			day := parseDay(match[pattern.SubexpIndex("day")])
 			const leapYear = 2000
 			if date := time.Date(leapYear, month, day, 0, 0, 0, 0, time.UTC); date.Month() != month || date.Day() != day {
 				continue

@@ -127,7 +127,7 @@ func TestEndOfADateRangeInATitleIsNoYear(t *testing.T) {
 	}
 	for title, expected := range map[string]string{
 		"January 1-31, 2027": "2027-01-31", "1 Jan - 31 Jan 2027": "2027-01-31", "Jan 1 - Jan 31, 2027": "2027-01-31",
-		"1 Dec - 31 Dec 2027": "2027-12-31", "25-Dec-27 Mayfair": "2027-12-25",
+		"Pay in March 2027": "2027-03-01", "1 Dec - 31 Dec 2027": "2027-12-31", "25-Dec-27 Mayfair": "2027-12-25",
 	} {
 		_, err := collectPayments(title+table, euroOptions)
 		require.ErrorContains(t, err, expected+" is after the business day")
@@ -163,6 +163,8 @@ func TestDateWithoutAYearMeansItsNearestOccurrence(t *testing.T) {
 		"Dec 1 - 31 payroll", "Dec 1 - 31 payroll 2026", "Jan 8 - 30 payments", "Jan 1 - 15 payroll", "Jan 8 - 12 staff", "Dec 25 - 27 due", "Jan 1-31",
 		"13 January", "1 Mar - 31 Mar 2026", "01.03. - 31.03.2026", "Page 1/2", "Version 2.3", "30 February Street", "Created on Monday", "Pay on Wednesday, 13 January 2027",
 		"Pay on Wednesday, 13 January", "1 Mar 26", "Payments created Monday",
+		"Pay on the 8th of January", "Payments for the 1st quarter", "Payments on the 2nd invoice", "Print date: Friday", "Payments in March", "Due in January",
+		"Due in March 2026", "Execution date: Friday, 8 January 2027", "Zahlung am Freitag, den 8.1.2027", "Guten Morgen GmbH",
 	} {
 		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 100)
 	}
@@ -171,6 +173,8 @@ func TestDateWithoutAYearMeansItsNearestOccurrence(t *testing.T) {
 		"14 January", "Zahlung am 25.02.", "Due 25/02", "Pay on 2/25", "25 de febrero", "Pay tomorrow", "Pay on Friday", "Release next week",
 		"Pay on 25 February, 12 payments", "Pay on 25 Feb 1250 EUR", "Pay on Feb 25: salaries", "Pay tomorrow - created 2027-01-10",
 		"Pay on Friday (printed 2027-01-10)", "Value date 25-02", "Due Friday", "Payment on Friday",
+		"Execution date: Friday", "Value date,Friday", "Pay on the 25th", "Pay on Monday the 25th", "Due by the 25th of the month", "Pay in February",
+		"Zahlung morgen", "Ausführung am Freitag",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
 		require.ErrorContains(t, err, "may be after the business day")
@@ -187,6 +191,7 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 		"Cent amounts", "Payments in pesos", "Payroll x1000", "Currency: baht", "Figures in K",
 		"Amounts in Lakhs", "Unit,Paise", "Beträge Tausend", "Amounts Acme Clearing, in lakhs", "Currency: EUR, Unit: Lakh",
 		"Unit,cents", "Currency;baht", "Amounts in 0.01 EUR", "Unit: 0.01 EUR", "Value: ct", "Payments are cents", "Cents", "Minor units", "Two implied decimals",
+		"in ct", "Payments (ct)", "Payments in lakhs", "金額単位:千円", "(単位:百万ユーロ)", "单位:万元", "단위: 천원", "Суммы в тыс. руб.", "Платежи, млн евро", "Суммы в копейках",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
 		requireErrorPrefix(t, err, "line 1: ")
@@ -196,6 +201,7 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 		"Alle Beträge in €", "Business unit North", "Currency: EUR", "Supplier payments, week 2", "Import from the ledger",
 		"Betrag gesamt: 1.250,00 EUR", "Total amount: 1250.00 EUR; Count: 1", "Currency: EUR, Company: Acme", "Outstanding amounts Acme Clearing", "Created 2027-01-08 10.05.",
 		"Bonus of 5 per cent", "Value date 2027-01-13", "Currency,EUR", "Debtor account " + sampleIBAN,
+		"SEPA payments (CT)", "支払一覧", "合計金額: 1250.00 EUR", "単位:ユーロ", "付款单位:东方贸易", "Реестр платежей", "Суммы в евро", "Сумма: 1250 EUR",
 	} {
 		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 125000)
 	}

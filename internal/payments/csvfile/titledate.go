@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,7 +22,9 @@ var monthNames = [...]string{
 }
 
 const (
-	dayExpression      = `\b(?P<day>\d{1,2})(?:st|nd|rd|th|er)?`
+	dayExpression = `\b(?P<day>\d{1,2})(?:st|nd|rd|th|er)?`
+	// dueMonthExpression has no day, which stands for the first.
+	dueMonthExpression = `\b(?:pay|execute|due|release) in (?P<day>)`
 	longYearExpression = `(?P<year>\d{4})(?:\D|$)`
 	// A year of two digits follows a dash or slash only if the day and the month have one between them, which the range
 	// "1 Dec-31 Dec" has not. Before a colon it is an hour.
@@ -40,6 +43,7 @@ var (
 		regexp.MustCompile(`\b(?P<year>\d{4})[-/. ]+` + monthExpression + `[-/. ]+` + dayExpression + `\b`),
 		regexp.MustCompile(dayExpression + `(?: of)?` + separatorExpression + monthExpression + shortYearExpression),
 		regexp.MustCompile(`\b` + monthExpression + separatorExpression + dayExpression + `\b` + shortYearExpression),
+		regexp.MustCompile(dueMonthExpression + monthExpression + `[., ]+` + longYearExpression),
 	}
 )
 
@@ -85,17 +89,21 @@ func listNamedDates(title string) (dates []time.Time) {
 			if getGroup("separator") != getGroup("yearSeparator") {
 				continue
 			}
-			// Both groups have only digits.
-			day, _ := strconv.Atoi(getGroup("day"))
-			year, _ := strconv.Atoi(getGroup("year"))
+			year, _ := strconv.Atoi(getGroup("year")) // The group has only digits.
 			if len(getGroup("year")) == 2 {
 				year += firstTitleYear
 			}
-			dates = append(dates, time.Date(year, parseMonth(getGroup("month")), day, 0, 0, 0, 0, time.UTC))
+			dates = append(dates, time.Date(year, parseMonth(getGroup("month")), parseDay(getGroup("day")), 0, 0, 0, 0, time.UTC))
 		}
 		title = pattern.ReplaceAllString(title, " ")
 	}
 	return dates
+}
+
+// parseDay takes digits, or the empty group of dueMonthExpression.
+func parseDay(text string) int {
+	day, _ := strconv.Atoi(cmp.Or(text, "1"))
+	return day
 }
 
 // parseMonth takes digits, or one of monthNames.

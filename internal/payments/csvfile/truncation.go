@@ -113,17 +113,22 @@ func isCompleteAmount(c *truncationCheck, value string) bool {
 	}
 	mark, integerPart := rune(form[0]), value[:strings.LastIndexAny(value, ".,")]
 	switch {
+	case strings.ContainsRune(integerPart, mark):
+		return false
 	case c.options.DecimalSeparator != 0:
 		return mark == rune(c.options.DecimalSeparator)
 	case !groupStartPattern.MatchString(integerPart), bytes.HasPrefix(c.commonForm, form):
 		return true
 	}
-	// Between commas, a grouped amount has quotes. Between semicolons, the comma is the decimal mark.
-	return c.separator == ',' || c.separator == ';' && mark == ','
+	// Between commas, a grouped amount has quotes.
+	return c.separator == ','
 }
 
-// isCompleteBalance is false, because digits may follow any number of minor units.
-func isCompleteBalance(*truncationCheck, string) bool { return false }
+// isCompleteInteger is false, because digits may follow any integer.
+func isCompleteInteger(*truncationCheck, string) bool { return false }
+
+// isPresent is the check of an optional column in which no valid value but the empty one begins another.
+func isPresent(_ *truncationCheck, value string) bool { return value != "" }
 
 func isCompleteID(_ *truncationCheck, value string) bool { return uuidPattern.MatchString(value) }
 
@@ -136,9 +141,9 @@ func isCompleteNewAccount(c *truncationCheck, value string) bool {
 	return isCompleteAccount(c, value) || !ibanStartPattern.MatchString(value)
 }
 
-// isCompleteDate refuses a last number of one digit, as in 2027-01-1. A shortened year is no valid date.
+// isCompleteDate refuses an empty value, and a last number of one digit, as in 2027-01-1. A shortened year is no valid date.
 func isCompleteDate(_ *truncationCheck, value string) bool {
-	return !lastDigitPattern.MatchString(value)
+	return value != "" && !lastDigitPattern.MatchString(value)
 }
 
 var (

@@ -34,7 +34,8 @@ func TestMissingFinalLineBreakIsOrdinary(t *testing.T) {
 	for _, text := range []string{
 		amountLast + "1,a,b,12.00",
 		amountLast + "1,a,b,12 EUR",
-		"id;debtor;creditor;amount\n1;a;b;12,50",
+		"id;debtor;creditor;amount\n1;a;b;1250,50",
+		"id;debtor;creditor;amount\n1;a;b;7,00\n2;a;b;12,50",
 		"id;debtor;creditor;amount\n1;a;b;7.00\n2;a;b;12.50",
 		"debtor,creditor,amount,id\na,b,1,8dff066b-cb2f-4e13-8237-c655a9a52ea7",
 		amountLast + "1,a,b,1250.00\n2,a,b,5.00",
@@ -91,8 +92,39 @@ func TestLastFieldThatCannotBeCheckedNeedsItsLineBreak(t *testing.T) {
 	require.ErrorContains(t, err, "add a line break")
 }
 
+// No cut of a file of one row, which has no earlier row to compare with, gives another payment.
+func TestCutOfTheLastFieldChangesNoPayment(t *testing.T) {
+	const start = "id;debtor;creditor;amount"
+	for _, test := range []struct{ heading, value string }{
+		{"", "1,250.75"}, {"", "1.250,75"}, {"", "1,250,000.75"}, {"", "1250,75"},
+		{";date", "1.00;2027-01-13"}, {";expires_at", "1.00;2027-01-13T10:00:20Z"},
+		{";expires_at;requires_acceptance", "1.00;2027-01-13T10:00:20Z;true"},
+		{";uetr", "1.00;8dff066b-cb2f-4e13-8237-c655a9a52ea7"}, {";currency", "1.00;EUR"}, {";purpose", "1.00;payment"},
+	} {
+		text := start + test.heading + "\n1;a;b;" + test.value
+		require.Equal(t, readOnlyPayment(t, text), readOnlyPayment(t, text+"\n"))
+		for size := len(text) - len(test.value); size < len(text); size++ {
+			if payments, err := collectPayments(text[:size], euroOptions); err == nil {
+				t.Errorf("%q: read %+v, expected a refusal", text[:size], payments)
+			}
+		}
+	}
+	for _, value := range []string{"", "1"} {
+		text := start + ";expected_creditor_member\n1;a;b;1.00;" + value
+		_, err := collectPayments(text, euroOptions)
+		require.ErrorContains(t, err, "add a line break")
+		require.Equal(t, readOnlyPayment(t, text+"\n").Amount, 100)
+	}
+	for _, text := range []string{"account,balance,member\na,100,1", "account,member,balance,status\na,0,100,"} {
+		_, err := readAccounts(t, text)
+		require.ErrorContains(t, err, "add a line break")
+		_, err = readAccounts(t, text+"\n")
+		require.NoError(t, err)
+	}
+}
+
 func TestAccountsOfAFormedClusterAreReadWithoutTheChecksThatItsHashReplaces(t *testing.T) {
-	const text = "Balances in ct\naccount,member,balance\na,0,125"
+	const text = "Balances in lakhs\naccount,member,balance\na,0,125"
 	var balance int64
 	options := AccountOptions{Currency: euroOptions.Currency, IsHashChecked: true}
 	require.NoError(t, ReadAccounts(t.Context(), strings.NewReader(text), options, func(accounts []payment.Account) (int, error) {

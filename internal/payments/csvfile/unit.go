@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers|migliaia|milioni|millones|duizenden`
+	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers|migliaia|milioni|millones|duizenden|lakhs?|crores?|тыс(?:яч\pL*)?|млн|млрд`
 	multipleExpression     = multipleWordExpression + `|['’]?000s?`
 	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis`
-	minorUnitExpression    = `(?:euro-?)?cents?|centimes|centesimi|c[eé]ntimos|centavos|centen|pence|pennies|rappen|[öø]re|groszy|hundredths|hundertstel|minor (?:currency )?units?`
+	minorUnitExpression    = `(?:euro-?)?cents?|(?-i:[cC]ts?)|centimes|centesimi|c[eé]ntimos|centavos|centen|pence|pennies|rappen|[öø]re|groszy|hundredths|hundertstel|minor (?:currency )?units?`
 	// minorUnitsExpression matches the words that mean a unit wherever they are.
 	minorUnitsExpression = `(?:euro-?)?cents|centimes|centesimi|c[eé]ntimos|centavos|hundredths|minor (?:currency )?units?|implied decimals?`
 )
@@ -34,7 +34,7 @@ func removeQuantity(match string) string {
 // checkTitleUnit refuses the first of titleRows that states a multiple of a currency as the unit of the amounts. Unless
 // hasMinorUnits, it also refuses a minor unit. It ends with checkTitleStatements.
 func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits bool) error {
-	name, scale := `(?:`+regexp.QuoteMeta(expected.Code)+`|eur|euros?|usd|gbp|chf|\p{Sc})`, multipleExpression
+	name, scale := `(?:`+regexp.QuoteMeta(expected.Code)+`|eur|euros?|евро|usd|gbp|chf|\p{Sc})`, multipleExpression
 	anywhere := `[x×] ?1[.,' ]?000?`
 	if !hasMinorUnits {
 		scale += "|" + minorUnitExpression
@@ -42,7 +42,7 @@ func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits
 	}
 	pattern := regexp.MustCompile(`(?i)(?:^|[^\pL\d])(` + strings.Join([]string{
 		`(?:[tkm]|(?:` + multipleWordExpression + `)\.? ?)` + name,
-		`(?:[ie]n |\(|` + name + `[ -]?)(?:` + scale + `)`,
+		`(?:[ie]n |в |\(|` + name + `[ -]?)(?:` + scale + `)`,
 		`(?:` + scale + `) (?:amounts|values|figures)`,
 		anywhere,
 		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
