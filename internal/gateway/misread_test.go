@@ -73,6 +73,22 @@ func TestMisreadIDOfVersion1DoesNotPayAgainAsTheFirstLaterPayment(t *testing.T) 
 	payer.requireOutcomes("duplicate_id settled", newPaymentOfFile("MÄRZ-Ö", "1"), newPaymentOfFile("MÖRZ-Ö", "1"))
 }
 
+// W3986: the second byte of à became a no-break space, which the XML reader removed from the end of an ID.
+func TestMisreadIDThatLostItsLastByteDoesNotPayAgain(t *testing.T) {
+	t.Parallel()
+	payer := startScriptedCluster(t, func(c *scriptedCluster) {
+		// In the first, Ö was a character reference. The second has had two conversions.
+		for _, savedID := range []string{"Ö-Ã", "nÃƒÂ", "Ãœ-voilÃ"} {
+			c.payInVersion1(c.directories[0].Self.GetGatewayKeyID(), newTransfer(savedID))
+		}
+	}).startPayer()
+	payer.requireSettled(newPayment("cittÃ", "1"))
+	for _, paymentID := range []string{"Ö-à", "nà", "Ü-voilà", "città"} {
+		payer.requireOutcomes("duplicate_id", newPaymentOfFile(paymentID, "1"))
+	}
+	payer.requireOutcomes("settled settled settled", newPaymentOfFile("Ö-á", "1"), newPaymentOfFile("città", "2"), newPaymentOfFile("unità", "1"))
+}
+
 // H3931: each new payment was compared with every early one of its amount, so this batch got 504.
 func TestManyEarlyIDsOfOneAmountDelayNoNewPayment(t *testing.T) {
 	t.Parallel()

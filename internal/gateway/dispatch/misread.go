@@ -101,7 +101,7 @@ func (t *Term) refuseMisreadRepeats(ctx context.Context, rows []Row) error {
 		var subjects []payment.Subject
 		key := newMisreadKey(submitted.ID, submitted.Purpose, submitted.Creditor, submitted.Amount)
 		for _, savedID := range slices.Concat(iso20022.ListMisreadSpellings(submitted.ID), t.earlyIDs.byKey[key]) {
-			if len(savedID) > len(submitted.ID) {
+			if iso20022.HasMisreadLength(submitted.ID, savedID) {
 				subjects = append(subjects, payment.Subject{Kind: payment.SubjectPaymentID, Text: savedID})
 			}
 		}

@@ -33,12 +33,13 @@ func ListMisreadSpellings(paymentID string) (spellings []string) {
 	for _, declared := range listDeclarableEncodings() {
 		decoder, previous := declared.NewDecoder(), paymentID
 		for range maxStackedEncodings {
-			spelling, err := decoder.String(previous)
-			if err != nil || spelling == previous || payment.ValidatePaymentID(spelling) != nil {
+			converted, err := decoder.String(previous)
+			spelling := strings.TrimSpace(converted)
+			if err != nil || converted == previous || payment.ValidatePaymentID(spelling) != nil {
 				break
 			}
 			spellings = append(spellings, spelling)
-			previous = spelling
+			previous = converted
 		}
 	}
 	slices.Sort(spellings)
@@ -86,8 +87,19 @@ func GetUnconvertedText(paymentID string) string {
 	}, paymentID[len(prefix):])
 }
 
+// HasMisreadLength reports whether savedID is long enough to be a misread spelling of paymentID. A conversion lengthens an ID, but
+// the XML reader then removed a space at its end, into which some encodings convert each of spaceBytes.
+func HasMisreadLength(paymentID, savedID string) bool {
+	const spaceBytes = "\x9a\xa0\xa1"
+	if len(savedID) != len(paymentID) || savedID == paymentID {
+		return len(savedID) > len(paymentID)
+	}
+	return strings.IndexByte(spaceBytes, paymentID[len(paymentID)-1]) >= 0
+}
+
 // hasConvertedCharacter reports whether savedID equals paymentID up to a character of which it has a conversion.
 func hasConvertedCharacter(paymentID, savedID string) bool {
+	savedID += "\u00a0" // The XML reader may have removed it.
 	for offset, character := range paymentID {
 		if !strings.HasPrefix(savedID, paymentID[:offset]) {
 			break
@@ -125,7 +137,7 @@ func startsWithConversion(text string, character rune) bool {
 // MayBeMisreadAs reports whether a program before protocol version 4 may have read paymentID as savedID, whichever encodings its
 // file declared and whichever of its characters were references. It is also true if savedID is garbled and the search is too long.
 func MayBeMisreadAs(paymentID, savedID string) bool {
-	if len(savedID) <= len(paymentID) || !hasConvertedCharacter(paymentID, savedID) {
+	if !HasMisreadLength(paymentID, savedID) || !hasConvertedCharacter(paymentID, savedID) {
 		return false
 	}
 	texts := []misreadText{{}}
@@ -142,7 +154,7 @@ func MayBeMisreadAs(paymentID, savedID string) bool {
 		for _, declared := range listDeclarableEncodings() {
 			markup, err := declared.NewDecoder().String(texts[index].markup)
 			next := misreadText{markup, texts[index].references}
-			spelling := next.resolveReferences()
+			spelling := strings.TrimSpace(next.resolveReferences())
 			// No conversion shortens a text.
 			if err != nil || len(spelling) > len(savedID) || isListed[next] {
 				continue

@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"mirova.example/viewsync/payment"
@@ -24,7 +25,7 @@ func TestCorrectIDIsNoMisreadSpellingOfAnother(t *testing.T) {
 
 func TestEachMisreadSpellingHasAConvertedCharacter(t *testing.T) {
 	random, encodings := rand.New(rand.NewPCG(1, 2)), listDeclarableEncodings()
-	alphabet := []rune("aZ1-/ ?@_ÄÖÜßéÁÃłčАрендсяΜισθ€工资十月株式会社한글אב")
+	alphabet := []rune("aZ1-/ ?@_ÄÖÜßéàÅРК衡ÁÃłčАрендсяΜισθ€工资十月株式会社한글אב")
 	for range 20_000 {
 		var paymentID string
 		var text misreadText
@@ -40,12 +41,15 @@ func TestEachMisreadSpellingHasAConvertedCharacter(t *testing.T) {
 		for range 1 + random.IntN(3) {
 			text.markup, _ = encodings[random.IntN(len(encodings))].NewDecoder().String(text.markup) // It replaces invalid input.
 		}
-		savedID := text.resolveReferences()
+		if paymentID != strings.TrimSpace(paymentID) {
+			continue
+		}
+		savedID := strings.TrimSpace(text.resolveReferences())
 		if actual, expected := GetUnconvertedText(savedID), GetUnconvertedText(paymentID); actual != expected {
 			t.Errorf("GetUnconvertedText(%q) is %q, expected %q as for %q", savedID, actual, expected, paymentID)
 		}
-		if savedID != paymentID && payment.ValidatePaymentID(savedID) == nil && !hasConvertedCharacter(paymentID, savedID) {
-			t.Errorf("hasConvertedCharacter(%q, %q) is false, expected true", paymentID, savedID)
+		if savedID != paymentID && payment.ValidatePaymentID(savedID) == nil && !(HasMisreadLength(paymentID, savedID) && hasConvertedCharacter(paymentID, savedID)) {
+			t.Errorf("%q is not recognized as the source of %q", paymentID, savedID)
 		}
 	}
 }
