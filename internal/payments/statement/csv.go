@@ -31,11 +31,19 @@ func newCSVEncoder(s *summary, output io.Writer) *csvEncoder {
 	return &csvEncoder{summary: s, rows: csvfile.NewWriter(output), dateText: s.date.String()}
 }
 
+// writeRow takes a value for each of csvColumns, and writes those that the statement's header has.
+func (e *csvEncoder) writeRow(row []string) error {
+	if e.lacksReturnWarning {
+		row = row[:len(row)-1]
+	}
+	return e.rows.WriteRow(row...)
+}
+
 // writeShortRow leaves the columns after fields empty.
 func (e *csvEncoder) writeShortRow(fields ...string) error {
 	row := make([]string, len(csvColumns))
 	copy(row, fields)
-	return e.rows.WriteRow(row...)
+	return e.writeRow(row)
 }
 
 func (e *csvEncoder) writeBalance(name string, balance int64) error {
@@ -61,7 +69,7 @@ func (e *csvEncoder) writeBooking(b *booking, balanceAfter int64) error {
 		b.kind, b.ID, sequence, index, paymentfile.FormatTime(b.time), b.Debtor, b.Creditor, paymentfile.FormatMember(b.debtorMember), paymentfile.FormatMember(b.creditorMember),
 		b.Reference, b.UETR, b.EndToEndID, b.Original.ID, originalPosition, b.ExpiresAt.String())
 	e.row = append(csvfile.AppendDetails(e.row, &b.Details, b.envelope), b.returnWarning)
-	return e.rows.WriteRow(e.row...)
+	return e.writeRow(e.row)
 }
 
 func (e *csvEncoder) writeCursor(cursor string) error { return e.writeShortRow("cursor", cursor) }

@@ -2,6 +2,9 @@ package statement
 
 import (
 	"context"
+	"encoding/binary"
+	"encoding/csv"
+	"encoding/hex"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -10,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"mirova.example/viewsync/internal/payments/api"
 	"mirova.example/viewsync/internal/protocol"
@@ -49,6 +54,36 @@ func TestEveryCursorContinuesItsStatement(t *testing.T) {
 			request.Cursor, request.HasCursorLines = whole.String()[match[2]:match[3]], false
 			require.NoError(t, h.newSource(0).WriteStatement(t.Context(), &rest, request, h.readHead(0)))
 			require.Equal(t, rest.String() == cursorLinePattern.ReplaceAllString(whole.String()[match[1]:], ""), true)
+		}
+	}
+}
+
+// M3935: the rest of a statement of v0.5.0 had one more column than its header.
+func TestResumedStatementHasTheColumnsOfItsHeader(t *testing.T) {
+	h := newHistory(t)
+	h.appendMixedBlocks(8)
+	request := h.newRequest(0, payment.CurrentDay, FormatCSV)
+	request.HasCursorLines = true
+	readRest := func(cursor string) (text, nextCursor string) {
+		var output strings.Builder
+		request.Cursor = cursor
+		require.NoError(t, h.newSource(0).WriteStatement(t.Context(), &output, request, h.readHead(0)))
+		return output.String(), cursorLinePattern.FindStringSubmatch(output.String())[1]
+	}
+	_, currentCursor := readRest("")
+	encoded, err := hex.DecodeString(currentCursor[:len(currentCursor)-2*cursorChecksumSize])
+	require.NoError(t, err)
+	releasedChecksum := xxhash.Sum64(fmt.Appendf(nil, "1 %s 0 csv %s", request.Genesis.ClusterID[:], encoded))
+	releasedCursor := hex.EncodeToString(binary.BigEndian.AppendUint64(encoded, releasedChecksum))
+	require.Equal(t, releasedCursor != currentCursor, true)
+	for expectedCount, cursor := range map[int]string{28: releasedCursor, 29: currentCursor} {
+		for range 2 {
+			var text string
+			text, cursor = readRest(cursor)
+			reader := csv.NewReader(strings.NewReader(text))
+			reader.FieldsPerRecord = expectedCount
+			_, err := reader.ReadAll()
+			require.NoError(t, err)
 		}
 	}
 }

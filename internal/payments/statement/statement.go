@@ -55,6 +55,8 @@ type Request struct {
 	Cursor string
 	// HasCursorLines adds a line with a cursor to each write.
 	HasCursorLines bool
+	// lacksReturnWarning, which parseCursor sets, means that v0.5.0 has written a header without that column.
+	lacksReturnWarning bool
 }
 
 // summary is what the ledger says about a statement, without its entries.

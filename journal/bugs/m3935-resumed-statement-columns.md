@@ -1,0 +1,8 @@
+# M3935: a resumed CSV statement had more columns than its header (fixed)
+
+- **Found by** an independent test of the clients, on real processes. No release has it.
+- **Symptom.** A statement that began at a gateway of v0.5.0 and resumed at an upgraded one had rows of 29 fields under 28 headings. The other order gave rows that lacked their `return_warning`.
+- **Cause.** That column was added, but a cursor did not say which header preceded it.
+- **Fix.** The checksum of a cursor covers the version of the layout. An upgraded gateway continues a statement of v0.5.0 with its 28 columns. The cursors of camt.053 are unchanged.
+- **Cost.** A gateway of v0.5.0 refuses the cursor of an upgraded one's CSV statement. Resume at an upgraded gateway, or start again.
+- **Test.** `TestResumedStatementHasTheColumnsOfItsHeader`.
