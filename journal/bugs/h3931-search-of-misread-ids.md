@@ -1,4 +1,4 @@
-# H3931: the search for misread IDs stopped payments with non-ASCII IDs (fixed)
+# H3931: the search for misread IDs stopped payments with non-ASCII IDs (narrowed)
 
 - **Found by** an independent test of the clients, on real processes. No release has it.
 - **Symptom.** v0.3.0 had paid 20,000 IDs such as `Überweisung-2026-000001`, all of one amount. After the upgrade, each new pacs.008 payment of that amount with a shorter
@@ -11,3 +11,5 @@
   With 3,000 such IDs of Chinese names, 50 new payments took 7.7 s. An index of the reverted characters would remove that, at an estimated 0.2 ms for each saved ID; it was not built.
   In such a cluster, a pacs.008 of 10,000 non-ASCII IDs also takes 4 s on two cores, against 0.5 s with v0.5.0.
 - **Tests.** `TestManyEarlyIDsOfOneAmountDelayNoNewPayment`, and `TestEachMisreadSpellingHasAConvertedCharacter`, which checks that conversions keep the key.
+  `TestMisreadKeySeparatesTheIDsOfASeries` is the expected failure of what remains.
+- **Independent check.** v0.1.0 and v0.3.0 each garbled 200 IDs with digits and punctuation after characters of two to four bytes, in 15 encodings. None paid again. IDs that end with `à` did ([W3986](w3986-misread-id-without-its-last-byte.md)).

@@ -7,3 +7,5 @@
 - **What remains.** The index of incoming payments holds the exact spelling, and stored indexes would need a rebuild for another. So such a return needs the position, or a UETR or `TxId` without padding.
   A stated reference with U+FFFE or U+FFFF, which XML cannot hold, also gives `unknown_original`.
 - **Test.** `TestSelectorMatchesAPaddedIdentifierWithoutItsSpaces`.
+- **Independent check.** Returns that v0.5.0 had saved kept their outcomes after the upgrade. A new one that matches both a padded and a clean identifier is now `ambiguous_original`. The remainder can also
+  return the wrong payment ([W3987](w3987-return-by-a-padded-identifier.md)).

@@ -6,3 +6,4 @@
   The test of that scan made undated payments first.
 - **Fix.** The scan always visits partition 0.
 - **Test.** `TestMisreadIDOfVersion1DoesNotPayAgainAsTheFirstLaterPayment`.
+- **Independent check.** The IDs of v0.1.0 were still found after v0.5.0, and then a build without this fix, had written the indexes.

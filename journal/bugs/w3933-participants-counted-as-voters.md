@@ -6,3 +6,5 @@
 - **Cause.** It took every `replica_key` of the file as a voter's, and a `[[participants]]` table has that key too. Its tests had no participant.
 - **Fix.** It reads only the `[[replicas]]` tables, as the format specifies.
 - **Test.** The cluster file of every test of that verifier in `internal/payments/receipt`, such as `TestBothVerifiersAcceptOnlyFinalResults`, now has participants.
+- **Independent check.** With three participants, before and after the upgrade from v0.5.0, both verifiers accepted genuine receipts. They refused altered ones that two or three participants, a voter and a participant,
+  or one voter twice had signed. Two voters' keys passed, as a control. The format's description agrees with them.
