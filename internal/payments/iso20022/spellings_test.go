@@ -48,7 +48,7 @@ func TestEachMisreadSpellingHasAConvertedCharacter(t *testing.T) {
 		if actual, expected := GetUnconvertedText(savedID), GetUnconvertedText(paymentID); actual != expected {
 			t.Errorf("GetUnconvertedText(%q) is %q, expected %q as for %q", savedID, actual, expected, paymentID)
 		}
-		if savedID != paymentID && payment.ValidatePaymentID(savedID) == nil && !(HasMisreadLength(paymentID, savedID) && hasConvertedCharacter(paymentID, savedID)) {
+		if savedID != paymentID && payment.ValidatePaymentID(savedID) == nil && (!HasMisreadLength(paymentID, savedID) || !hasConvertedCharacter(paymentID, savedID)) {
 			t.Errorf("%q is not recognized as the source of %q", paymentID, savedID)
 		}
 	}

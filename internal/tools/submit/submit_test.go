@@ -124,7 +124,7 @@ func TestRowThatVersion2SavedWithoutAColumnRepeats(t *testing.T) {
 		{protocol.Version3, "expected_creditor_member", "1.00,1", "unknown false"},
 	} {
 		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
-			file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount,"+testCase.heading+"\np,a,b,"+testCase.fields), euroOptions)
+			file, err := Validate(t.Context(), strings.NewReader("id,debtor,creditor,amount,"+testCase.heading+"\np,a,b,"+testCase.fields+"\n"), euroOptions)
 			require.NoError(t, err)
 			outcomes, err := sendToMock(t, file, testCase.version, savedPayment, func(api.Payment) api.Result {
 				return api.Result{Status: payment.StatusRejected, Reason: payment.ReasonDuplicateID.String()}
