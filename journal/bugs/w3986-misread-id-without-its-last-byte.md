@@ -7,4 +7,5 @@
 - **Cost.** In a cluster that began before version 4, an ID such as `7-Π` is refused as `duplicate_id` if `7-Ξ`, its spelling in ISO-8859-7, is saved with the same accounts, amount and date.
   Of the 34,040 ordered pairs of 185 Latin, Greek and Cyrillic last letters, 14 are such pairs.
 - **What remains,** as part of W251. If the file itself had a non-ASCII space around the ID, the saved ID has that space's conversion, and the split file pays again.
+  So did `ぁ@`, whose last two bytes are a space in Shift JIS. A return, and IDs in KOI8-R, GBK, EUC-KR and ISO-8859-7 were refused on real processes.
 - **Tests.** `TestMisreadIDThatLostItsLastByteDoesNotPayAgain` and `TestEachMisreadSpellingHasAConvertedCharacter`, which now removes spaces as the reader does.

@@ -38,7 +38,7 @@ var (
 const (
 	weekdayExpression = `(?:(?:mon|tues|wednes|thurs|fri|satur|sun)day|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch)`
 	// dueCueExpression precedes the day on which a file is to be paid.
-	dueCueExpression = `(?:(?:pay|payments?|execute|due|release|zahlung|ausführung)\b(?:.* (?:on|am)| by)?:? |` +
+	dueCueExpression = `(?:(?:pay|payments?|execute|due|release|be paid|zahlung|ausführung|valuta)\b(?:.* (?:on|am)| by)?:? |` +
 		`(?:pay|payment|execution|settlement|value|due) date[:,;| ]+)`
 	// dayOfMonthExpression matches an ordinal number that no month or noun follows.
 	dayOfMonthExpression = `(?:the )?\d\d?(?:st|nd|rd|th)(?: of (?:the|this|each) month|[.,;|"]* *$| ?[(:]| - )`

@@ -26,7 +26,7 @@ var (
 		"euro": "€", "dollar": "$", "pound": "£", "sterling": "£", "pfund": "£", "yen": "¥", "yuan": "¥", "renminbi": "¥", "rupee": "₹",
 		"franc": "CHF", "franken": "CHF", "krona": "kr", "kronor": "kr", "krone": "kr", "kroner": "kr", "kronen": "kr", "zloty": "zł", "złoty": "zł", "zł": "zł",
 		"dólar": "$", "dólare": "$", "dollari": "$", "peso": "$", "forint": "Ft", "koruna": "Kč", "rouble": "₽", "ruble": "₽", "shekel": "₪",
-		"евро": "€", "руб": "₽", "рублях": "₽", "ユーロ": "€", "円": "¥", "欧元": "€", "유로": "€",
+		"евро": "€", "руб": "₽", "рублях": "₽", "円": "¥", "元": "¥", "원": "₩",
 	}
 	// qualifiedCodes maps a word and the narrow symbol after it to the one currency that they name.
 	qualifiedCodes = map[string]string{

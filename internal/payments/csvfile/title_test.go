@@ -174,7 +174,7 @@ func TestDateWithoutAYearMeansItsNearestOccurrence(t *testing.T) {
 		"Pay on 25 February, 12 payments", "Pay on 25 Feb 1250 EUR", "Pay on Feb 25: salaries", "Pay tomorrow - created 2027-01-10",
 		"Pay on Friday (printed 2027-01-10)", "Value date 25-02", "Due Friday", "Payment on Friday",
 		"Execution date: Friday", "Value date,Friday", "Pay on the 25th", "Pay on Monday the 25th", "Due by the 25th of the month", "Pay in February",
-		"Zahlung morgen", "Ausführung am Freitag",
+		"Zahlung morgen", "Ausführung am Freitag", "To be paid on Friday", "Valuta: morgen",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
 		require.ErrorContains(t, err, "may be after the business day")
@@ -191,7 +191,7 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 		"Cent amounts", "Payments in pesos", "Payroll x1000", "Currency: baht", "Figures in K",
 		"Amounts in Lakhs", "Unit,Paise", "Beträge Tausend", "Amounts Acme Clearing, in lakhs", "Currency: EUR, Unit: Lakh",
 		"Unit,cents", "Currency;baht", "Amounts in 0.01 EUR", "Unit: 0.01 EUR", "Value: ct", "Payments are cents", "Cents", "Minor units", "Two implied decimals",
-		"in ct", "Payments (ct)", "Payments in lakhs", "金額単位:千円", "(単位:百万ユーロ)", "单位:万元", "단위: 천원", "Суммы в тыс. руб.", "Платежи, млн евро", "Суммы в копейках",
+		"in ct", "Payments (ct)", "Payments in lakhs", "金額単位:千円", "(単位:百万ユーロ)", "单位:万元", "단위: 천원", "単位千円", "单位：元", "Суммы в тыс. руб.", "Платежи, млн евро", "Суммы в копейках",
 	} {
 		_, err := collectPayments(`"`+title+table, euroOptions)
 		requireErrorPrefix(t, err, "line 1: ")
@@ -201,7 +201,7 @@ func TestTitleThatSaysSomethingUnknownOfTheAmountsIsRefused(t *testing.T) {
 		"Alle Beträge in €", "Business unit North", "Currency: EUR", "Supplier payments, week 2", "Import from the ledger",
 		"Betrag gesamt: 1.250,00 EUR", "Total amount: 1250.00 EUR; Count: 1", "Currency: EUR, Company: Acme", "Outstanding amounts Acme Clearing", "Created 2027-01-08 10.05.",
 		"Bonus of 5 per cent", "Value date 2027-01-13", "Currency,EUR", "Debtor account " + sampleIBAN,
-		"SEPA payments (CT)", "支払一覧", "合計金額: 1250.00 EUR", "単位:ユーロ", "付款单位:东方贸易", "Реестр платежей", "Суммы в евро", "Сумма: 1250 EUR",
+		"SEPA payments (CT)", "支払一覧", "合計金額: 1250.00 EUR", "単位:ユーロ", "单位：东方贸易有限公司", "振込金額一覧", "Итого 3 млн евро", "Реестр платежей", "Суммы в евро", "Сумма: 1250 EUR",
 	} {
 		require.Equal(t, readOnlyPayment(t, `"`+title+table).Amount, 125000)
 	}

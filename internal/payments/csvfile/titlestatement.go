@@ -12,7 +12,7 @@ import (
 // that are known to name no unit, and any other word refuses the file.
 
 var (
-	amountSubjectPattern = regexp.MustCompile(`(?i)金[額额]|금액|(?:^|\PL)(?:(?:(?:unit|value|currency)s?|[単单單]位|단위)\s*[:=,;|\t：]|(?:amounts?|figures|values|balances|sums|betr(?:ag|äge|aege)|salden|werte|einheit|` +
+	amountSubjectPattern = regexp.MustCompile(`(?i)(?:^|\PL)(?:(?:unit|value|currency)s?\s*[:=,;|\t]|(?:amounts?|figures|values|balances|sums|betr(?:ag|äge|aege)|salden|werte|einheit|` +
 		`montants?|soldes|unité|import[oi]|importes?|bedrag(?:en)?|belopp|bel[øo]b|beløp|kwot[ay]|valores|суммы)(?:\PL|$))`)
 	statementWordPattern = regexp.MustCompile(`\pL+|\d[\d.,']*|[*×:=(]`)
 	namePattern          = regexp.MustCompile(`^\p{Lu}\p{Ll}{3,}$`)
@@ -28,7 +28,7 @@ var (
 	neutralWords = strings.Fields(`: = ( a all and are as at be by for from in is of on per the to with without
 		approved below count due excl excluding gross incl including net open outstanding owed paid pay payable payment payments shown stated tax total vat
 		customers employees invoices payroll salaries staff supplier suppliers vendors day week month quarter year q st nd rd th
-		alle am bis brutto für gesamt inkl mwst netto sind und vom zum au de des du en et ht le pour sont ttc del di sono van voor zijn в 単位 单位 單位 단위
+		alle am bis brutto für gesamt inkl mwst netto sind und vom zum au de des du en et ht le pour sont ttc del di sono van voor zijn в
 		us canadian australian new zealand singapore hong kong swiss british swedish danish norwegian japanese chinese indian polish`)
 )
 

@@ -11,15 +11,17 @@ import (
 const (
 	multipleWordExpression = `thousands?|millions?|billions?|tausend|tsd|millionen|mio|mrd|milliers|migliaia|milioni|millones|duizenden|lakhs?|crores?|тыс(?:яч\pL*)?|млн|млрд`
 	multipleExpression     = multipleWordExpression + `|['’]?000s?`
-	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis`
+	quantityWordExpression = `(?:total|sum)(?: amount)?(?: of)?|summe|gesamt(?:betrag|summe)?|limit|below|above|under|over|up to|max|min|unter|über|bis|итого`
 	minorUnitExpression    = `(?:euro-?)?cents?|(?-i:[cC]ts?)|centimes|centesimi|c[eé]ntimos|centavos|centen|pence|pennies|rappen|[öø]re|groszy|hundredths|hundertstel|minor (?:currency )?units?`
+	// unspacedMultipleExpression matches a multiple of a currency in Chinese, Japanese or Korean, where no space precedes it.
+	unspacedMultipleExpression = `\pL*[千万萬億亿천만억] ?(?:円|元|원|ユーロ|欧元|유로)`
 	// minorUnitsExpression matches the words that mean a unit wherever they are.
 	minorUnitsExpression = `(?:euro-?)?cents|centimes|centesimi|c[eé]ntimos|centavos|hundredths|minor (?:currency )?units?|implied decimals?`
 )
 
 // quantityPattern matches a quantity and the prefix of its unit, as in "below 10 TEUR" or "1.2 TEUR". That unit applies
 // to no row. Any other number may be a year or a batch number.
-var quantityPattern = regexp.MustCompile(`(?i)(?:(?:(?:^|\PL)(?:` + quantityWordExpression + `)[.:]?|[<>≤≥]=?) ?\d[\d.,']*|(?:^| )[1-9]\d*[.,]\d\d?) ?[tkmb]`)
+var quantityPattern = regexp.MustCompile(`(?i)(?:(?:(?:^|\PL)(?:` + quantityWordExpression + `)[.:]?|[<>≤≥]=?) ?\d[\d.,']*|(?:^| )[1-9]\d*[.,]\d\d?) ?[tkmbтм]`)
 
 var yearAfterWordPattern = regexp.MustCompile(`\pL 20[2-9]\d `)
 
@@ -44,7 +46,7 @@ func checkTitleUnit(titleRows []string, expected payment.Currency, hasMinorUnits
 		`(?:[tkm]|(?:` + multipleWordExpression + `)\.? ?)` + name,
 		`(?:[ie]n |в |\(|` + name + `[ -]?)(?:` + scale + `)`,
 		`(?:` + scale + `) (?:amounts|values|figures)`,
-		anywhere,
+		anywhere, unspacedMultipleExpression,
 		`[ie]n (?:1[.,' ]?000 ?` + name + `|` + name + ` ?(?:k|m|mn|bn))`,
 	}, "|") + `)(?:$|[^\pL\d])`)
 	for index, title := range titleRows {
