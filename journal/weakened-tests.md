@@ -242,3 +242,12 @@ A further review, by a model that wrote none of these changes, disabled the rule
 | The checker's model of that refund (b3b8306f) | As strict. `TestBothLedgersAgreeOnReservationsAndSettlementAccounts` fails if the ledger ignores the deadline, compares it with the block's time, omits the delay or waits 29 s |
 | `TestCallEndsOnceTheLedgerHasRefundedItsReservation`: two halts, from one (b3b8306f) | As strict, from reading. It still requires the message and one outcome record, and now the 504 too. The old case requires `expired` in a test of its own |
 | `TestParticipantsGatewayPaysAfterARotationWithoutARestart` (e998a737, 2c92498b) | Stricter, from reading. The load, the 4 s and the absence of `gateway_cannot_pay` remain, and it adds a single start and a resend. The proof of the outbox has a test of its own |
+
+An independent check of the fixes of returns and takeovers, by a model that wrote none of them, reviewed these changes.
+
+| Change | Verdict |
+|---|---|
+| `TestAgentCannotEmptyAnAccountWithoutItsOwner` was replaced (fa56ed68) | Right. In v0.5.0, the API's description and the text of the motion already say that the agent defunds any member's account, and the list of promises excepts defunding. The new test also asserts both limits: no other member defunds, and a block stops the agent |
+| The fault model no longer says that any other faulty member "can only cause delay" (3ffc9d9d) | The new sentence is true, and the manual of v0.5.0 already left the check of a return to its sender. It is still a weaker promise and no fix, so W2007 stays open with its expected failure. Only a gateway of v0.6.0 marks a false return |
+| Three tests of the ledger name the creditor's member in their returns (c57c93ed) | As strict. That is the form which gateways sign for the rule under test, their assertions are unchanged, and all three fail if a return always debits the current account |
+| `TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited` was left unchanged (c57c93ed) | **Weaker.** Its return named no member, so it took the new rule and passed when the ledger looked up a wrong position. Restored by naming the member, which fails then |

@@ -8,6 +8,7 @@ import (
 
 	"mirova.example/viewsync/internal/config"
 	"mirova.example/viewsync/internal/payments/api"
+	"mirova.example/viewsync/internal/testing/knownbug"
 	"mirova.example/viewsync/internal/testing/require"
 	"mirova.example/viewsync/payment"
 )
@@ -80,4 +81,21 @@ func TestSuccessorWithTheSameIDRepeatsAPaymentDirectlyAfterTheMotion(t *testing.
 	requireOutcome(t, voter, payee.newTransferTo("later", own.Debtor, 1), payment.ReasonNone, false)
 	c.decideProposal("motion reassign-accounts 1024 0", 1, 2, 3)
 	require.Equal(t, requireOutcome(t, voter, inherited, payment.ReasonNone, true).Sequence, first.Sequence)
+}
+
+func TestSuccessorSubmitsAFileThatMayOnlyRepeatAPredecessorsPayment(t *testing.T) {
+	c := startGovernedCluster(t, 0)
+	former, _, _ := c.admitParticipants()
+	submitLine := "submit " + writeTemporaryFile(t, fmt.Sprintf(`<FIToFICstmrCdtTrf><GrpHdr><MsgId>m</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>
+<CdtTrfTxInf><PmtId><TxId>instant</TxId></PmtId><PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf><IntrBkSttlmAmt Ccy="EUR">1.00</IntrBkSttlmAmt>
+<DbtrAcct><Id><Othr><Id>%s</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><IBAN>%s</IBAN></Id></CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf>`,
+		former.account, payment.GenerateAccount(1, 4).ID))
+	const ignoreFlag = " --ignore-element LclInstrm"
+	requireContains(t, requireSuccess(t, former.getArguments(submitLine+ignoreFlag)...), "instant,settled")
+	first := requireSuccess(t, former.getArguments(submitLine)...)
+	c.decideProposal("remove 1024", 0, 1, 2)
+	c.decideProposal("motion reassign-accounts 1024 0", 1, 2, 3)
+	require.Equal(t, c.runCommand(0, submitLine+ignoreFlag), first)
+	result := runViewsync(t, c.getArguments(0, submitLine+" --timeout 2s")...)
+	knownbug.ExpectFailure(t, "M3991", func(t testing.TB) { require.Equal(t, result.stdout, first) })
 }

@@ -31,3 +31,5 @@ The case without blocks and without a list stays, by the argument above.
 ## An independent review of the argument
 
 It holds: only those blocks, or the operator's list, have the IDs. The effect is a 503, and no wrong payment.
+
+A later check on four real replicas found that one replica's archive does not always suffice, in v0.5.0 too. The read starts at the last block of version 3, whose result chain f+1 replicas must hold. With that block at one replica, the 503 stayed, and with two the return settled.

@@ -6,3 +6,5 @@
 - **Fix.** It reads the window as member 0, which every ledger has. If that member retains a day longer than the statement's member, the check only keeps more payments.
 - **Cost.** None.
 - **Test.** `TestOfflineStatementReadsBlocksFromBeforeTheMemberJoined`.
+
+**Independent check.** The change was read, with no find. Offline statements of founding members equaled online ones on real replicas.

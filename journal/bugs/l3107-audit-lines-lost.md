@@ -55,3 +55,6 @@ and each such request is ordered, so the ledger grows faster than the log. Skipp
 
 Tests: those of `internal/gateway/audit/durability_test.go` and `internal/gateway/audit_coverage_test.go`, and `TestRotationKeepsTheNewestFileAfterABackwardStepOfTheClock`.
 `TestLogContinuesAfterItsDirectoryIsDeleted` required that the deleted line stayed lost, and now requires it back.
+
+**Independent check.** With the hard link, each payment had exactly one line on real replicas after kills, moves, deletions, a restored copy and the way back to v0.5.0, and no link accumulated. A backup that never deletes keeps
+its copies of old links, and a gateway restores each of those as a file with repeated lines, so the manual now names them. A file system without hard links was not run.

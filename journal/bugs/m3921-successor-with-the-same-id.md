@@ -7,3 +7,5 @@
 - **Failed attempt.** Confirming every duplicate makes each wait for the cluster, which `TestKnownOutcomeDoesNotWaitForTheBacklog` forbids.
 - **Cost.** Such a duplicate takes one ordered read, as that of a dated payment does. Protocol version 5 still depends on the poll of each second.
 - **Test.** `TestSuccessorWithTheSameIDRepeatsAPaymentDirectlyAfterTheMotion`.
+
+**Independent check.** A second check only read the change, with no find.

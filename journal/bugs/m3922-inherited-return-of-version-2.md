@@ -6,3 +6,5 @@
 - **Fix.** A return that gets `duplicate_id` is also compared by its fields with the predecessors' records. That covers a resend which names its original in another way too.
 - **Cost.** One more index lookup for such a duplicate.
 - **Test.** `TestSuccessorRepeatsAReturnOfVersion2`.
+
+**Independent check.** A second check only read the change, with no find.

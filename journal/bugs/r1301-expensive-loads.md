@@ -29,3 +29,5 @@ Two thirds of that decode, encode and hash the days without blocks, once for eac
 
 **Tests.** The benchmark bounds every load by 10 again. `TestLiquidityRecordCopiesNoField` counts allocations. `TestFindRecordEqualsAMapOfTheLatestHeldRecords`, `FuzzLiquidityContentEqualsTheEncodingOfItsTransfer` and
 `TestRepliesOfARetiredKeyLeaveTheSharedCache` check that the results are the same.
+
+**Independent check.** Two replicas of this build and two of v0.5.0, or of the build before the change, had the same result chain after 17,000 fundings with evictions, three agents, a key rotation and a kill. `verify` passed. The shared limit of the reply caches was only compared by reading.

@@ -52,3 +52,6 @@ A return of a former member's payment is always `unchecked`. Gateways of v0.5.0 
 No rule of the ledger can refuse a false return within a bounded state. After any set of payments in the window, exactly their returns must pass, so the state must tell each such set from every other, and grows with the payments:
 a window of 7 days at 40,000 a second has 24 billion. A proof in the return, such as a receipt of the original, shows that the original exists but not that no earlier return does, and is an encoding that gateways of v0.5.0 refuse.
 Expected failure: `TestLedgerRefusesARepeatedReturn`.
+
+**Independent check.** No correct return got `unknown_original` on real replicas: about 800 across moves, rotations, instant payments and a takeover, and 105 between the releases of all six protocol versions.
+Offline statements equaled online ones, also after pruning, with one exception: offline, a return of a payment of protocol version 1 is `unchecked`, because that payment is in no duplicate window. The manual now says so.

@@ -44,3 +44,6 @@ With the ledger ignoring the second search, 3 of those 2,000 got `expired_date`.
 ## What remains
 
 The refusal and the 503 stay while a scan is incomplete or one of its blocks is offline. No answer exists then: two histories that differ only in an unread block can give the same filter, and one must pay while the other must not.
+
+**Independent check.** On four real replicas, a third agent's resends of 180 evicted undated fundings paid nothing by ID, by UETR or with a date, although their agent had rotated its key among them. Their lookups got 503, and unknown IDs 404.
+The search does not lift the older rule that a successor must date its transfers once an undated one of another agent is evicted. Such a transfer got `expired_date`, and settled under the same ID with a date.

@@ -7,3 +7,5 @@
 - **Fix.** The index stores the difference from that block, which is the next block to read or the oldest one that it needed. Freezing the block in the ledger would not cover protocol version 5.
 - **Cost.** None.
 - **Test.** `TestIndexOfUndatedPaymentsOutlastsALaterLastBlockOfAParticipant`.
+
+**Independent check.** On real replicas, the successor of a voter kept its index of undated payments with those blocks offline, through a kill, a key rotation and a lost gateway disk. A participant as the predecessor was not run.

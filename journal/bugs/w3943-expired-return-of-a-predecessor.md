@@ -7,3 +7,5 @@
 - **Cost.** In a cluster that began before version 3, such a successor's returns with neither date nor position get 503 until it has read those whole blocks once, as H110 describes for its own.
   Another firm's return without a date or position is refused as `expired_date` if it has one of those IDs.
 - **Test.** `TestExpiredReturnOfAPredecessorNeverPaysBackALaterPayment`.
+
+**Independent check.** No new refusal on real replicas that began with v0.2.0 and had its blocks offline. A successor's return with neither date nor position got 503 under v0.5.0 already, also if the successor had joined under version 5, and `version_2_return_ids = []` ended that.

@@ -116,7 +116,7 @@ func TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited(t *testing.T) {
 	bank.requireReason(encodeMapping(germanBankCode, "second"), payment.ReasonNone)
 	bank.requireVerdict(decisions[0], payment.VerdictAccept, payment.ReasonNone)
 	original := payment.Original{Sequence: h.block.Sequence, Index: 5, ID: "p", Amount: 10}
-	returned := payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), Original: original}
+	returned := payment.Transfer{Purpose: payment.PurposeReturn, Debtor: customerIBAN, Creditor: getGeneratedID(0), HasCreditorMember: true, Original: original}
 	bank.requireReason(encodeHiddenTransfer(returned, 1, 0), payment.ReasonNone)
 
 	// The payment of one member never settles at another.
