@@ -11,6 +11,7 @@ This is the remainder of [W3012](w3012-ambiguous-files.md). v0.5.0 has it too.
   That includes `currency`, `purpose`, and `member` and `status` in a file of accounts. The lists of words for titles have grown.
 - **Rejected.** Refusing every such file would refuse ordinary ones. For that reason a cut reference, name or identifier of ISO 20022 is still only compared with the earlier rows.
   An amount is also taken to have the decimal mark of all earlier rows, so `1.250,00` cut to `1.25` still pays if they all have a decimal point.
+  Between commas a point is the decimal mark, so the same holds for `1.250.000`. That was the only other case among 58,813 cuts of files with one notation, in three currencies.
 - **What remains of titles.** One whose words are in no list, such as `Payment run Monday`, is plain text.
   A first fix refused any unknown word after 金額 or 单位, and so plain titles such as `单位：东方贸易有限公司`. In those languages only listed units count.
 - **Tests.** `TestCutOfTheLastFieldChangesNoPayment`, and new cases in the tests of W3012. `1;a;b;12,50` as the only row has left `TestMissingFinalLineBreakIsOrdinary`.
