@@ -57,4 +57,4 @@ Tests: those of `internal/gateway/audit/durability_test.go` and `internal/gatewa
 `TestLogContinuesAfterItsDirectoryIsDeleted` required that the deleted line stayed lost, and now requires it back.
 
 **Independent check.** With the hard link, each payment had exactly one line on real replicas after kills, moves, deletions, a restored copy and the way back to v0.5.0, and no link accumulated. A backup that never deletes keeps
-its copies of old links, and a gateway restores each of those as a file with repeated lines, so the manual now names them. A file system without hard links was not run.
+its copies of old links, and a gateway restores each of those as a file with repeated lines, so the manual now names them. With every link refused by an injected `EPERM`, the log worked as before the fix, and lost an open file that was deleted after a kill.

@@ -22,4 +22,5 @@ Three tests of the ledger signed returns without that member, which no gateway d
 On four real replicas that were upgraded from v0.5.0, a payer's gateway of v0.5.0 delivered such a return with both IBANs, and a payee's answered its resend with the first outcome.
 
 **Independent check.** No find in about 800 random returns on five real replicas, across the upgrade from v0.5.0, moves, key rotations and a takeover, nor in returns between participants. Each changed only the expected
-accounts, and no resend paid again, also at a gateway of v0.5.0. A fourth test of the ledger had silently taken the new rule, and is [restored](../weakened-tests.md).
+accounts, and no resend paid again, also at a gateway of v0.5.0. After a vote had moved either bank code, no return reached its new owner. One that names another customer under the payee's lost code is now `not_authorized`.
+A fourth test of the ledger had silently taken the new rule, and is [restored](../weakened-tests.md).

@@ -17,4 +17,4 @@ to release was rejected: without a successor, the settlement agent could never d
 **Tests.** `TestGatewayReleasesAnInheritedReservation`, whose end was expected to fail, and `TestSuccessorFindsTheDecisionsThatItsPredecessorDidNotRecord`. Expected failure: `TestSuccessorReportsAReservationWhosePayerAndPayeeHaveLeft`.
 On five real replicas, the successor reported an acceptance after the removal as `account_blocked` and a release as `expired`, also after its restart.
 
-**Independent check.** The search for decisions was only read, with no find.
+**Independent check.** On four real replicas, a participant left with six open reservations, dated and undated. Its successor reported each rejection, late acceptance and expiry correctly, also after kills.

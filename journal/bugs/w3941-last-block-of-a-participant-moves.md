@@ -8,4 +8,4 @@
 - **Cost.** None.
 - **Test.** `TestIndexOfUndatedPaymentsOutlastsALaterLastBlockOfAParticipant`.
 
-**Independent check.** On real replicas, the successor of a voter kept its index of undated payments with those blocks offline, through a kill, a key rotation and a lost gateway disk. A participant as the predecessor was not run.
+**Independent check.** On real replicas, the successor of a voter kept its index of undated payments with those blocks offline, through a kill, a key rotation and a lost gateway disk. A participant's successor repeated its undated payments after decisions and kills, with all blocks online.

@@ -9,3 +9,4 @@
 - **Test.** `TestExpiredReturnOfAPredecessorNeverPaysBackALaterPayment`.
 
 **Independent check.** No new refusal on real replicas that began with v0.2.0 and had its blocks offline. A successor's return with neither date nor position got 503 under v0.5.0 already, also if the successor had joined under version 5, and `version_2_return_ids = []` ended that.
+With the blocks online, the resend got `expired_date`, also after a kill, and new returns settled. The build before the fix paid the resend.
