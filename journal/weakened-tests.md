@@ -222,7 +222,7 @@ A third review, by a model that wrote none of these changes, checked the later o
 
 `TestCheckFindsLateCopiesAtReleasedGateways` needs v0.4.0 to pay a late copy, which the random proxies caused 3 to 8 times in a run, and 0 to 3 times beside two other runs on two cores. It failed twice in six such runs.
 It now also has six clients whose copy always follows its 404, and found 23 to 33 in five runs beside four others. Its assertion is unchanged, but it no longer shows that the random clients alone reach the case.
-The author of the third review made this change, and nobody has checked it.
+The author of the third review made this change, and the fourth has checked it.
 
 The same review read the removed lines of the tests that changed from ad509575 to 1c1b9cd0. Those not listed turn an expected failure into a test with its bound, or follow a changed interface.
 
@@ -251,3 +251,22 @@ An independent check of the fixes of returns and takeovers, by a model that wrot
 | The fault model no longer says that any other faulty member "can only cause delay" (3ffc9d9d) | The new sentence is true, and the manual of v0.5.0 already left the check of a return to its sender. It is still a weaker promise and no fix, so W2007 stays open with its expected failure. Only a gateway of v0.6.0 marks a false return |
 | Three tests of the ledger name the creditor's member in their returns (c57c93ed) | As strict. That is the form which gateways sign for the rule under test, their assertions are unchanged, and all three fail if a return always debits the current account |
 | `TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited` was left unchanged (c57c93ed) | **Weaker.** Its return named no member, so it took the new rule and passed when the ledger looked up a wrong position. Restored by naming the member, which fails then |
+
+A fourth review checked the changes of the third review's author.
+
+| Change | Verdict |
+|---|---|
+| The starting gateway's test withholds the record from the start (c8c17ec2) | Stricter. Without the wait for the paying gateway it fails 5 of 5 runs |
+| `TestLossyRejoinMeetsItsBoundWhileTwoPeersAreDown` (c8c17ec2) | From reading: the two passing cases keep their seed, size and bound. The expected failure has its 36 chunks again, and counts as fixed only if four seeds pass |
+| Moves of long transfers: 16 of 32 seeds, from 3 of 16 (c8c17ec2) | Stricter, from reading |
+| `p99_slow_uplink` as an expected failure (c8c17ec2) | From reading: the schedule and its bounds are unchanged, and the comparison now counts. One thing is weaker: any error counts as the expected failure, so the stored seed no longer guards the other bounds |
+| `TestCheckFindsLateCopiesAtReleasedGateways` has clients whose copy always follows its 404 (1c1b9cd0) | From reading: as strict for its purpose, which is that the checker finds a real late copy. The new clients run a workload that the ordinary run has among its rare cases. Weaker as evidence for the random proxies, as its author says |
+
+Its author changed two tests that had each failed once on loaded CPUs. Nobody has checked these changes.
+
+| Test | Cause and change |
+|---|---|
+| `TestDamagedOutboxIsRebuiltWhileRunning` | If the start took over a second, the background verification rebuilt the outbox before the test began to count reads. A delay of 3 s showed that in 2 of 2 runs. The byte is now changed once the gateway is ready, and the assertions are unchanged. It passes also if the change comes 3 s later |
+| `TestStandbyForwardsAGroupAsOneBatch` | With pauses of the process of up to 2.5 s, 1 of 107 runs got 504 in place of 307. That is the right response once a probe has timed out and interrupted the request. The test now starts again, at most four times, only if the standby has abandoned its payer. Its assertions are unchanged, and 76 runs with such pauses passed |
+
+The output of the two original failures was not available, so they may have had other causes.

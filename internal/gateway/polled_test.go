@@ -202,9 +202,21 @@ func TestStoppingGatewayRespondsToPolledRequests(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+// A stall of the process beyond the timeout of a probe makes the standby abandon its payer. It then forwards nothing,
+// and an interrupted request rightly gets 504, so only that case starts another attempt.
 func TestStandbyForwardsAGroupAsOneBatch(t *testing.T) {
+	const maxAttemptCount = 5
+	t.Parallel()
+	for range maxAttemptCount {
+		if hasKeptPayer := checkForwardedGroups(t, startScriptedCluster(t, nil)); hasKeptPayer {
+			return
+		}
+	}
+	t.Fatalf("the standby has abandoned its payer in each of %d attempts", maxAttemptCount)
+}
+
+func checkForwardedGroups(t *testing.T, cluster *scriptedCluster) (hasKeptPayer bool) {
 	const connectionCount = 20
-	cluster := newScriptedCluster(t)
 	var batchCount atomic.Int64
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.directories[0].Settings.Listen.Gateway})
 	relay := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -219,6 +231,7 @@ func TestStandbyForwardsAGroupAsOneBatch(t *testing.T) {
 	payer := cluster.startPayer()
 	standby := cluster.startStandby(1)
 	standby.waitUntilReady()
+	peer := standby.gateway.elector.GetRoute().Peer
 	payer.requireError(http.MethodGet, "/v1/payments/late", nil, http.StatusNotFound, api.CodeNotFound, "")
 	var connections []*rawConnection
 	for index := range connectionCount {
@@ -242,6 +255,13 @@ func TestStandbyForwardsAGroupAsOneBatch(t *testing.T) {
 				polled.sendText(standby.formatPayment("", fmt.Sprint(paidCount, "-", index), "1"))
 			}
 			connections[0].sendText(standby.formatPayment("", unusual.id, unusual.amount))
+			for _, polled := range connections {
+				_, err := polled.responses.Peek(1)
+				require.NoError(t, err)
+			}
+			if peer == nil || standby.gateway.elector.GetRoute().Peer != peer {
+				return false
+			}
 			for index, polled := range ordinary {
 				polled.requireResponse(http.StatusOK, fmt.Sprintf(`"id":"%d-%d","status":"settled"`, paidCount, index))
 			}
@@ -250,4 +270,5 @@ func TestStandbyForwardsAGroupAsOneBatch(t *testing.T) {
 		}
 	}
 	cluster.requireTotalPaid(100 * paidCount)
+	return true
 }

@@ -63,12 +63,16 @@ func TestDamagedOutboxIsRebuiltWhileRunning(t *testing.T) {
 	require.NoError(t, err)
 	content, err := os.ReadFile(logs[0])
 	require.NoError(t, err)
-	content[len(content)/2] ^= 1
-	require.NoError(t, os.WriteFile(logs[0], content, 0o600))
+	file, err := os.OpenFile(logs[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
 
-	gateway := cluster.startGateway(0)
-	gateway.waitUntilReady()
+	// The damage follows the start, or the background verification could repair it before queryCount is read.
+	gateway := cluster.startPayer()
 	queryCount := cluster.queryCount.Load()
+	offset := len(content) / 2
+	_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+	require.NoError(t, err)
 	for _, submitted := range payments {
 		var found api.OrderedPayment
 		require.NoError(t, gateway.client.Call(t.Context(), http.MethodGet, api.GetPaymentPath(submitted.ID), nil, &found))

@@ -6,3 +6,4 @@
 - **Fix.** If the second attempt cannot start because a file is missing, the command returns the first error, which says what to do.
 - **Cost.** None.
 - **Test.** `TestTimeoutWithoutAGatewayKeyIsReportedAsATimeout`.
+- **Independent check.** A reading of the change found no fault.

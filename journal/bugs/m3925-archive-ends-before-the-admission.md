@@ -6,3 +6,4 @@
 - **Fix.** It fails with an error that names the last block.
 - **Cost.** None.
 - **Test.** `TestStatementRefusesAnArchiveThatEndsBeforeTheMemberJoined`.
+- **Independent check.** A reading of the change found no fault.
