@@ -71,7 +71,8 @@ type Report struct {
 	LastSequence  protocol.Sequence `json:"last_sequence"`
 	// LastSkipped is the last block that OnExecuted did not get, or 0.
 	LastSkipped protocol.Sequence `json:"-"`
-	// Participants are those after LastSequence, if the state was rebuilt.
+	// Committee and Participants are those after LastSequence, if the state was rebuilt.
+	Committee    *protocol.Committee    `json:"-"`
 	Participants *protocol.Participants `json:"-"`
 	// BlockHash is that of the block at LastSequence.
 	BlockHash        string `json:"block_hash"`
@@ -265,6 +266,7 @@ func (v *verification) verifyRange(ctx context.Context, chain *chainReader, firs
 		v.report.BlockHash = chain.previous.block.Block.Hash.String()
 	}
 	v.report.InstructionCount = v.machine.Executor().InstructionCount()
+	v.report.Committee = v.machine.Executor().GetCommittee()
 	v.report.Participants = v.machine.Executor().GetParticipants()
 	return &v.report, nil
 }

@@ -31,6 +31,7 @@ func TestVerifyAcceptsCorrectReplicaAndWritesNothing(t *testing.T) {
 	expected := audit.Report{
 		FirstSequence: 1, LastSequence: 50, BlockHash: chain.GetStep(50).Block.Block.Hash.String(),
 		CertificateCount: 48, DamagedCertificateCount: 1, ExecutedBlockCount: 50, InstructionCount: 490, SnapshotCount: 2,
+		Committee: replica.ToAudit().Committee,
 	}
 	if !reflect.DeepEqual(*actual, expected) || replica.Disk.OperationCount() != operationsBefore {
 		t.Fatalf("report is %+v after %d writes, expected %+v after none", *actual, replica.Disk.OperationCount()-operationsBefore, expected)

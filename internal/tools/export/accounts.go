@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -78,11 +79,15 @@ func (e *Exporter) readMemberNames(ctx context.Context) ([]string, error) {
 	return addParticipantNames(e.MemberNames, e.Reader.GetEpochs().Latest(), participants), err
 }
 
-// addParticipantNames returns a copy of memberNames that also has the name of each of participants at its member number.
+// addParticipantNames returns a copy of memberNames that also has the name of each member of committee and of participants at its member number.
 func addParticipantNames(memberNames []string, committee *protocol.Committee, participants []*protocol.Participant) []string {
 	firstParticipant := int(committee.GetFirstParticipant())
 	names := make([]string, firstParticipant+len(participants))
 	copy(names, memberNames)
+	// memberNames lacks a member that joined in an epoch which the directory has not stored.
+	for id, member := range committee.Members {
+		names[id] = cmp.Or(names[id], member.Name)
+	}
 	for index, participant := range participants {
 		names[firstParticipant+index] = participant.Name
 	}

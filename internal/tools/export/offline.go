@@ -30,7 +30,7 @@ func (e *OfflineExporter) rebuildLedger(ctx context.Context) (memberNames []stri
 	if err != nil {
 		return nil, err
 	}
-	return addParticipantNames(e.MemberNames, e.Replica.Committee, report.Participants.ListEntries()), nil
+	return addParticipantNames(e.MemberNames, report.Committee, report.Participants.ListEntries()), nil
 }
 
 // WriteSettings writes the members' acceptance modes and settlement accounts as of the replica's last committed block.
