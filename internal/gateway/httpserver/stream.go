@@ -235,6 +235,9 @@ func (s *Server) streamPayments(ctx context.Context, writer http.ResponseWriter,
 		}
 		serveDownload(request, func() (isTruncated bool) {
 			err := current.run(request.Context())
+			if errors.Is(err, context.Canceled) && request.Context().Err() != nil {
+				err = errors.New("the gateway is stopping") // Otherwise the caller has gone.
+			}
 			if err != nil {
 				// The caller may have gone. If not, it learns the cause, and then sees a truncated response.
 				_ = current.writeEvents(request.Context(), nil, api.StreamEvent{Type: api.EventError, Message: err.Error()})
