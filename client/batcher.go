@@ -79,7 +79,7 @@ func (c *Client) refuseSubmissions(cause error) {
 	}
 }
 
-// sendBatches returns when a request fails because s is closed, or when the client closes.
+// sendBatches returns when a request fails because s is closed, when s.Close is called, or when the client closes.
 func (c *Client) sendBatches(s *Session) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -91,6 +91,8 @@ func (c *Client) sendBatches(s *Session) {
 		if next == nil {
 			select {
 			case next = <-c.submissions:
+			case <-s.closed:
+				return
 			case <-ctx.Done():
 				return
 			}

@@ -76,6 +76,9 @@ type Session struct {
 	queueSize        int
 	closesOnRotation bool
 	queue            *semaphore.Weighted
+	// closed is closed by the first call of Close.
+	closed    chan struct{}
+	closeOnce sync.Once
 
 	mutex       sync.Mutex
 	state       *session.Session
@@ -128,6 +131,7 @@ func (c *Client) addSession(options SessionOptions, onOpen func(*session.Call)) 
 	s := &Session{
 		client: c, stream: c.lastStream, queueSize: cmp.Or(options.QueueSize, DefaultQueueSize),
 		connections: make([]*connection, len(c.listReplicas())), timerAt: session.Never, closesOnRotation: options.CloseOnRotation,
+		closed: make(chan struct{}),
 	}
 	s.queue = semaphore.NewWeighted(int64(s.queueSize))
 	s.timer = time.AfterFunc(session.Never, func() { s.update(func(time.Duration) { s.timerAt = session.Never }) })
@@ -247,6 +251,7 @@ func (s *Session) GetStatistics() Statistics {
 func (s *Session) Close() {
 	s.update(func(time.Duration) { s.state.Close() })
 	s.timer.Stop()
+	s.closeOnce.Do(func() { close(s.closed) })
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	delete(s.client.sessions, s.stream)

@@ -38,4 +38,12 @@ func TestParticipantsStreamContinuesAcrossARotation(t *testing.T) {
 	participant.runCommand("keys rotate")
 	requireOutcome(t, payer, participant.newTransferTo("later", payment.GenerateAccount(0, 4).ID, 1), payment.ReasonNone, false)
 	require.Equal(t, scanUntil("for later"), true)
+
+	// H3983: the session that has ordered the stream's first read has ended with the key.
+	positionRequest := request.Clone(request.Context())
+	positionRequest.URL.Path, positionRequest.URL.RawQuery = "/v1/position", ""
+	position, err := http.DefaultClient.Do(positionRequest)
+	require.NoError(t, err)
+	defer position.Body.Close()
+	require.Equal(t, position.StatusCode, http.StatusOK)
 }

@@ -16,6 +16,6 @@
   `TestStoreThatProvesAfterAKeyChangeGivesTheNewKeyNothing` are new. A run of random faults with seven rotations had no violation in 138,300 payments.
   `TestParticipantLogsNoProblemOfTheGatewayThatARotationEnded` required the restart. It is now `TestParticipantsGatewayPaysAfterARotationWithoutARestart`, with the same load and times.
 - **Cost.** The commits of the outbox's last second are read from history again.
-- **Independent check.** No find on real processes. Two runs had eight rotations each, some back to back, with a standby, kills, late key files, resends, instant payments and returns. None of 6,700 payments was paid twice or lacked its audit line, and one run also compared all references.
+- **Independent check.** It found H3983, and nothing else on real processes. Two runs had eight rotations each, some back to back, with a standby, kills, late key files, resends, instant payments and returns. None of 6,700 payments was paid twice or lacked its audit line, and one run also compared all references.
   A modified gateway with the old key wrote an outbox, an incoming index and checkpoints that hid their records. They were believed while that key was in force, and no longer after a rotation, or a suspension and a vote.
   A stream still ends with `error` if the new key reaches its gateway 4 s late.
