@@ -99,7 +99,7 @@ type candidate struct {
 // updateSlowness sets isSlow of a running attempt. copyCount is the number of slow attempts that may still receive their answers.
 func (c *candidate) updateSlowness(ranking *replicaRanking, now time.Time, copyCount int) {
 	isStalled, age := c.progress.isStalled(now), now.Sub(c.startTime)
-	if c.isSlow || age < ranking.queues.scaleInterval(hedgeDelay) {
+	if c.isSlow || age < ranking.queues.getHedgeDelay() {
 		return
 	}
 	isStalled = isStalled || !c.progress.isPage.Load() || !ranking.mayDeferHedge(c.replica)

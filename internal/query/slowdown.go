@@ -13,6 +13,8 @@ const (
 	toleratedQueueDelay = 25 * time.Millisecond
 	// maxSlowdown keeps a hedge within the 2 s of the shortest timeouts of a gateway's polls.
 	maxSlowdown = 4
+	// A hedge waits for hedgeDelay and hedgeQueueFactor times the time in queues.
+	hedgeQueueFactor = 4
 	// sampleLifetime ends the effect of a voter that is no longer asked.
 	sampleLifetime = 10 * time.Second
 	// A voter's fastest response time rises by the elapsed time over baselineDriftDivisor, so a longer route is no queue for good.
@@ -65,17 +67,22 @@ func (m *queueMeter) recordResponse(committee *protocol.Committee, replica proto
 	}
 }
 
-// scaleInterval multiplies interval by the slowdown, which is 1 to maxSlowdown.
-func (m *queueMeter) scaleInterval(interval time.Duration) time.Duration {
+func (m *queueMeter) getQueueDelay() time.Duration {
 	if m == nil {
-		return interval
+		return 0
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Duration(float64(interval) * min(max(float64(m.queueDelay)/float64(toleratedQueueDelay), 1), maxSlowdown))
+	return m.queueDelay
+}
+
+// getHedgeDelay does not grow with the slowdown of polls, since jitter would then make each silent voter cost the maximum.
+func (m *queueMeter) getHedgeDelay() time.Duration {
+	return min(hedgeDelay+hedgeQueueFactor*m.getQueueDelay(), maxSlowdown*hedgeDelay)
 }
 
 // ScalePollInterval lengthens interval, up to fourfold, while the queries of a participant wait in queues.
 func (r *Reader) ScalePollInterval(interval time.Duration) time.Duration {
-	return r.ranking.queues.scaleInterval(interval)
+	slowdown := float64(r.ranking.queues.getQueueDelay()) / float64(toleratedQueueDelay)
+	return time.Duration(float64(interval) * min(max(slowdown, 1), maxSlowdown))
 }

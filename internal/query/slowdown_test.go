@@ -77,3 +77,25 @@ func TestFaultyVotersAndDistanceSlowNoPollDown(t *testing.T) {
 		require.Equal(t, reader.ScalePollInterval(time.Second), time.Second)
 	})
 }
+
+// H3996
+func TestSilentVoterDelaysAParticipantLittleBesideJitter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := &idleVoters{}
+		reader := voters.startFollowing(t)
+		voters.measureQueryRate(7, time.Millisecond)
+		voters.measureQueryRate(7, 140*time.Millisecond)
+		require.Equal(t, reader.ScalePollInterval(time.Second), 4*time.Second)
+		voters.delays[0].Store(int64(time.Hour))
+		lastQueryTime := time.Now()
+		for range 1000 {
+			time.Sleep(10 * time.Millisecond)
+			if voters.queryCount.Swap(0) > 0 {
+				lastQueryTime = time.Now()
+			}
+			if gap := time.Since(lastQueryTime); gap > 1100*time.Millisecond {
+				t.Fatalf("the participant has asked no voter for %v, expected a hedge within 1.1 s", gap)
+			}
+		}
+	})
+}

@@ -14,7 +14,7 @@ and demoted one correct voter after another. A recovery is a chain of queries, e
 
 **Wrong guess:** that the poll for incoming payments alone was the cause. In a closed loop it had already slowed down to the response time.
 
-**Fix.** A participant's reader measures by how much each voter's latest response exceeds its fastest, for the queries that wait for no block. While the excess of f+1 voters is over 25 ms, the hedge, that poll and
+**Fix.** A participant's reader measures by how much each voter's latest response exceeds its fastest, for the queries that wait for no block. While the excess of f+1 voters is over 25 ms, the hedge waits longer, and that poll and
 the sweep of a member without reservations slow down in proportion, at most fourfold. Distance is no excess, and faulty voters alone cannot cause one. The poll that checks revocations keeps its interval.
 Members with a replica are unchanged.
 
@@ -29,7 +29,10 @@ In the last run of the first two rows, the virtual CPUs waited 4 s for their hos
 **What remains.** A payment takes about ten queries of its own, and a gateway that reconnects has no priority over them. Where the payments alone saturate the cores, the recovery still misses the 10 s.
 That has no quick test: it needs hundreds of gateways for 45 s, and whether it shows depends on the speed of the cores, as the table does.
 
-**Cost.** While queries wait in queues, an incoming payment is seen up to 450 ms later, a silent voter is passed over after up to 1.6 s, and a reservation that no call waits for is swept up to 3 s later.
+**Cost.** While queries wait in queues, an incoming payment is seen up to 450 ms later, a silent voter is passed over later by four times the excess, after at most 1.6 s, and a reservation that no call waits for is swept up to 3 s later.
 A link whose round trips vary by over 25 ms causes the same. A route that becomes 100 ms longer does so for up to 75 s.
 
 **Tests.** `TestParticipantPollsAndHedgesLessWhileItsQueriesWaitInQueues` fails without the fix. `TestFaultyVotersAndDistanceSlowNoPollDown` covers the valid cases.
+
+**Independent check.** Instant payments to and from a participant on jittery links, with 1 of 4 and 3 of 10 voters silent, found [H3996](h3996-jitter-delays-a-hedge.md). The tables above precede its fix.
+Jitter of up to 100 ms each way also raises the median of an instant payment to the participant from 0.42 s to about 0.6 s. Lying voters, revocations and key changes were checked only by reading.
