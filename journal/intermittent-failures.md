@@ -57,3 +57,10 @@ The test was wrong. Each client now begins with one further payment that its pro
 Its stacks had 1,536 groups in progress, and all six streams waited for one of their 256 slots. A group holds the lines that were parsed in 2 ms, which was 41 there and about 60 in other runs.
 
 The gateway was right, and the test's set-up depended on the speed of the parser. It now sends the same 120,000 lines on 24 streams, for which groups of 11 suffice. Its assertions and timeouts are unchanged.
+
+## A revocation before the socket was full
+
+`TestRevocationResetsAReadWithUnsentData` timed out once under the race detector, and in 9 of 24 processes that shared four cores. In those runs the gateway had sent only 29 or 95 kB before the revocation.
+All of it fitted the reader's receive buffer, so nothing was unsent, and the stream rightly ended without a reset.
+
+The test's set-up was wrong. Its reader now has a buffer of 4 KiB, which the first write exceeds. The assertions are unchanged. All 24 processes then passed, and the test still fails without the reset.

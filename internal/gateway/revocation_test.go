@@ -210,8 +210,14 @@ func TestRevocationResetsAReadWithUnsentData(t *testing.T) {
 	payer := newScriptedCluster(t).startPayer()
 	payer.submitBatches(10)
 	reader := payer.newScopedCaller(access.ScopeReadAll)
+	// The first write of a stream exceeds this receive buffer, so data is unsent however early the revocation comes.
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(descriptor uintptr) {
+			require.NoError(t, syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096))
+		})
+	}}
 	openStream := func(token string) *net.TCPConn {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(payer.baseURL, "http://"))
+		connection, err := dialer.Dial("tcp", strings.TrimPrefix(payer.baseURL, "http://"))
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
 		fmt.Fprintf(connection, "GET /v1/stream?follow=true HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\n\r\n", token)
