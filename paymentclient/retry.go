@@ -71,5 +71,5 @@ func (c *Client) sendToSelectedGateway(send func(*api.Client) error) (err error)
 // isRefusalOfOneGateway reports whether err concerns the certificate, the token files or the release of one gateway.
 func isRefusalOfOneGateway(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return isUntrusted || api.HasCode(err, api.CodeUnauthorized, api.CodeInsufficientScope, api.CodeUnknownRoute)
+	return isUntrusted || errors.Is(err, errStatementCursorRefused) || api.HasCode(err, api.CodeUnauthorized, api.CodeInsufficientScope, api.CodeUnknownRoute)
 }

@@ -28,6 +28,9 @@ const (
 	maxPartSize = 16 << 20
 )
 
+// errStatementCursorRefused may concern one gateway alone, since v0.5.0 refuses the cursor of a later release's CSV statement.
+var errStatementCursorRefused = errors.New("the gateway cannot resume the statement")
+
 // StatementFormat is one of the formats of docs/integrating/statements.md.
 type StatementFormat string
 
@@ -86,6 +89,9 @@ func (c *Client) fetchStatement(ctx context.Context, download *statementDownload
 	defer silenceTimer.Stop()
 	return c.sendToSelectedGateway(func(gateway *api.Client) error {
 		body, err := gateway.OpenDownload(ctx, download.getPath())
+		if api.HasCode(err, api.CodeInvalidCursor) {
+			return fmt.Errorf("%w: %w", errStatementCursorRefused, err)
+		}
 		if err != nil {
 			return err
 		}

@@ -64,3 +64,34 @@ func TestSlowPartOfAStatementIsNoSilence(t *testing.T) {
 		})
 	}
 }
+
+// H4001: a gateway of v0.5.0 refuses the cursor of an upgraded gateway's CSV statement.
+func TestStatementIsResumedAtAGatewayThatAcceptsItsCursor(t *testing.T) {
+	startGateway := func(acceptedCursor string) string {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch cursor := request.URL.Query().Get("cursor"); {
+			case request.URL.Path == api.CurrentDayPath:
+				fmt.Fprint(writer, `{"date": "2027-01-08", "first_sequence": 1, "close_time": "2027-01-09T00:00:00Z", "protocol_version": 6}`)
+			case cursor == "":
+				fmt.Fprint(writer, "first\n", api.StatementCursorRow, acceptedCursor, "\n")
+			case cursor == acceptedCursor:
+				fmt.Fprintln(writer, api.StatementClosingRow)
+			default:
+				writer.Header().Set("Content-Type", "application/json")
+				writer.WriteHeader(http.StatusBadRequest)
+				fmt.Fprintf(writer, `{"code": %q, "message": "the cursor is damaged"}`, api.CodeInvalidCursor)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	client, err := New(Config{URLs: []string{startGateway("02"), startGateway("01")}, Currency: payment.Currency{Code: "JPY"}})
+	require.NoError(t, err)
+	defer client.Close()
+	var output strings.Builder
+	require.NoError(t, client.WriteStatement(t.Context(), &output, payment.CurrentDay, StatementCSV))
+	require.Equal(t, output.String(), "first\n"+api.StatementClosingRow+"\n")
+
+	err = client.ResumeStatement(t.Context(), &output, payment.CurrentDay, StatementCSV, "03")
+	require.ErrorContains(t, err, api.CodeInvalidCursor)
+}
