@@ -129,7 +129,9 @@ func parseAccounts(input io.Reader, options AccountOptions, visit func(account p
 	h.keepsSpaces = isExport
 	columns := slices.Clone(accountColumns)
 	if options.IsHashChecked {
-		columns[balanceColumn].isComplete = nil
+		for index := range columns {
+			columns[index].isComplete = nil
+		}
 	}
 	var totalBalance int64
 	return readRows(reader, h, columns, paymentfile.Options{IgnoredColumns: options.IgnoredColumns, Currency: options.Currency}, func(r row) error {

@@ -133,3 +133,16 @@ func TestAccountsOfAFormedClusterAreReadWithoutTheChecksThatItsHashReplaces(t *t
 	}))
 	require.Equal(t, balance, 125)
 }
+
+// H4002
+func TestAccountsOfAFormedClusterNeedNoFinalLineBreak(t *testing.T) {
+	options := AccountOptions{Currency: euroOptions.Currency, IsHashChecked: true}
+	for _, text := range []string{"account,balance,member\na,125,1", "account,member,balance,status\na,1,125,"} {
+		accountCount := 0
+		require.NoError(t, ReadAccounts(t.Context(), strings.NewReader(text), options, func(accounts []payment.Account) (int, error) {
+			accountCount += len(accounts)
+			return len(accounts), nil
+		}))
+		require.Equal(t, accountCount, 1)
+	}
+}
