@@ -262,7 +262,7 @@ A fourth review checked the changes of the third review's author.
 | `p99_slow_uplink` as an expected failure (c8c17ec2) | From reading: the schedule and its bounds are unchanged, and the comparison now counts. One thing is weaker: any error counts as the expected failure, so the stored seed no longer guards the other bounds |
 | `TestCheckFindsLateCopiesAtReleasedGateways` has clients whose copy always follows its 404 (1c1b9cd0) | From reading: as strict for its purpose, which is that the checker finds a real late copy. The new clients run a workload that the ordinary run has among its rare cases. Weaker as evidence for the random proxies, as its author says |
 
-Its author changed two tests that had each failed once on loaded CPUs. Nobody has checked these changes.
+Its author changed two tests that had each failed once on loaded CPUs. The fifth review has checked these changes.
 
 | Test | Cause and change |
 |---|---|
@@ -270,3 +270,18 @@ Its author changed two tests that had each failed once on loaded CPUs. Nobody ha
 | `TestStandbyForwardsAGroupAsOneBatch` | With pauses of the process of up to 2.5 s, 1 of 107 runs got 504 in place of 307. That is the right response once a probe has timed out and interrupted the request. The test now starts again, at most four times, only if the standby has abandoned its payer. Its assertions are unchanged, and 76 runs with such pauses passed |
 
 The output of the two original failures was not available, so they may have had other causes.
+
+A fifth review, by a model that wrote none of them, checked the last changes. A mutation is a deliberate fault in the product's code.
+
+| Change | Verdict |
+|---|---|
+| `TestStandbyForwardsAGroupAsOneBatch` starts again (bd2f1be4) | As strict for its subject. It fails if requests are forwarded singly, if outcomes are swapped, or if a refused batch counts as possibly executed. **Weaker in one respect,** from reading: it does not check that a stall caused the abandonment, so a standby that abandons a healthy payer in only some runs now passes. Left so, since a measure of stalls would bring the race back |
+| `TestDamagedOutboxIsRebuiltWhileRunning` damages a running gateway (bd2f1be4) | As strict. It fails if the outbox is not reset. It no longer starts a gateway on the damaged file, which was the race |
+| `TestRevocationResetsAReadWithUnsentData` has a receive buffer of 4 KiB (68644e07) | As strict. It fails without the check, with a close in place of the reset, and if a valid token's connection is reset too. It passed ten runs, as did the two tests above |
+| `1;a;b;12,50` as an only row has left the ordinary files (cb9ec5d5) | A changed rule, whose cost W3936 lists. Two valid files replace it, and `TestCutOfTheLastFieldChangesNoPayment` fails under the old rule |
+| The formed cluster's title is `Balances in lakhs`, not `in ct` (cb9ec5d5) | As strict. It fails if either the title or the last balance is checked. It missed the other columns: see H4002 |
+| Cases of titles (cb9ec5d5, 96fc3ef0) | From reading: both lists only grew, except that `付款单位:东方贸易` left the valid titles for `单位：东方贸易有限公司`, which is the harder case |
+| `TestEachMisreadSpellingHasAConvertedCharacter` removes spaces (c633964a) | Stricter: it has more letters and also checks the length, and it fails without the fix. It skips IDs with a space at either end, which the reader never returns, and which are the remainder in W251 |
+| The cost benchmark has one bound (25f29d7c) | Stricter, from reading: 10 in place of 23 for five loads. R1301 is still open and now has no expected failure, as the README says |
+| The test of evicted records counts keys, not offsets (bc47aa34) | As strict: it fails if one more record is kept. The harness restores a snapshot after each step, so it cannot see keys that stay. The new `TestFindRecordEqualsAMapOfTheLatestHeldRecords` fails then |
+| The restored `TestAcceptanceAfterAMoveSettlesWhereItsReturnIsDebited` (e89a1e78) | As strict as at first. It fails if the return looks up a wrong position, and if the acceptance does not follow the move |

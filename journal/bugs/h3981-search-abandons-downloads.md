@@ -8,3 +8,4 @@
 - **Result.** In two runs on 1.5 Mbit/s, the second and the third attempt succeeded, after 3.5 and 4.4 MB. On 1 Mbit/s the statement still fails, as it can with all files online: see H3982.
 - **Test.** `TestSearchKeepsADownloadThatOutlastsItsStep`.
 - **Cost.** None was measured.
+- **Independent check.** A reading found no wait without an end. In one more run on 1.5 Mbit/s, the second attempt had all 3,000 entries after 3.5 MB, and own payments took at most 3.3 s.

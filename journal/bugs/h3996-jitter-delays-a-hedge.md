@@ -17,3 +17,6 @@ The difference that remains is the cost that R2043 lists.
 
 **Recovery of 400 gateways on two cores,** on a busy machine: 8.8, 10.0 and 13.9 s before this fix, and 10.8 and 7.0 s with it. A factor of two took 11.0 and 12.3 s, and was dropped.
 These runs vary too much to exclude a small cost.
+
+**Independent check.** The collector's query has 1 s, less than the longest hedge, but the feed reports the same decisions. With round trips raised to 0.3 to 0.6 s and 1 of 4 or 2 of 7 voters silent,
+all 183 instant payments to and from a participant settled within a deadline of 7 s. Its own took at most 2.6 s and incoming ones 4.1 s, against 2.4 and 3.8 s on ad509575. A silent feed was not tried. The runs found [M4003](m4003-distant-index-does-not-follow.md), which is older.

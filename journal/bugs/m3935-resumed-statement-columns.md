@@ -6,3 +6,4 @@
 - **Fix.** The checksum of a cursor covers the version of the layout. An upgraded gateway continues a statement of v0.5.0 with its 28 columns. The cursors of camt.053 are unchanged.
 - **Cost.** A gateway of v0.5.0 refuses the cursor of an upgraded one's CSV statement. Resume at an upgraded gateway, or start again.
 - **Test.** `TestResumedStatementHasTheColumnsOfItsHeader`.
+- **Independent check.** It found [H4001](h4001-statement-stays-at-a-refusing-gateway.md). A statement that the Go client began at v0.5.0 and resumed at an upgraded gateway had all 4,000 entries in 28 columns.

@@ -6,3 +6,4 @@
 - **Fix.** Missing names come from the committee of the rebuilt state. `export settings` uses the same names.
 - **Cost.** None.
 - **Test.** `TestOfflineExportNamesAJoinerWithoutTheFileOfEpochs`.
+- **Independent check.** No find on real processes. With a joiner and a participant, a voter's offline exports are the same with and without the file, and that of accounts equals the online one. The joiner's own directory is refused without the file.

@@ -6,3 +6,4 @@
 - **Fix.** If the request's context has been canceled, the event says "the gateway is stopping".
 - **Cost.** None.
 - **Test.** `TestStreamNamesTheStopOfItsGateway`.
+- **Independent check.** No find on real processes. Four kinds of stream, each at a voter, an observer and a participant, ended with this event after SIGTERM, and none before it.

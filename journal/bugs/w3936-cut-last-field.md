@@ -16,3 +16,5 @@ This is the remainder of [W3012](w3012-ambiguous-files.md). v0.5.0 has it too.
   A first fix refused any unknown word after 金額 or 单位, and so plain titles such as `单位：东方贸易有限公司`. In those languages only listed units count.
 - **Tests.** `TestCutOfTheLastFieldChangesNoPayment`, and new cases in the tests of W3012. `1;a;b;12,50` as the only row has left `TestMissingFinalLineBreakIsOrdinary`.
 - **Cost.** A complete file without a final line break is refused, with the remedy, if it ends with an empty optional field or a member's number, or if its only amount is below 1,000 and not between commas.
+- **Independent check.** It found [H4002](h4002-agreed-accounts-file-is-refused.md). The examples of the README and the manual, and exports of payments and accounts, are read as on ad509575, with or without a final line break, and so are 11 plain titles.
+  Of eight ordinary last columns without one, only the cost above showed: an empty `date` or `uetr`, and `expected_creditor_member`.

@@ -9,3 +9,5 @@
 - **What remains,** as part of W251. If the file itself had a non-ASCII space around the ID, the saved ID has that space's conversion, and the split file pays again.
   So did `ぁ@`, whose last two bytes are a space in Shift JIS. A return, and IDs in KOI8-R, GBK, EUC-KR and ISO-8859-7 were refused on real processes.
 - **Tests.** `TestMisreadIDThatLostItsLastByteDoesNotPayAgain` and `TestEachMisreadSpellingHasAConvertedCharacter`, which now removes spaces as the reader does.
+- **Independent check.** No new find on real processes. Of 210 IDs that an early release had read in 15 encodings, only two paid again, both with the non-ASCII space above.
+  Beside 69 correct early IDs, 42 of 45 similar new ones settled. The other three end in `à` where an early one ends in `Ã`, which is the cost above.
