@@ -169,6 +169,8 @@ Each page records one design decision: the problem, the options with their numbe
 - [An hour that stands for weeks](soak.md)
 - [Following the manual as a new user](newcomer-trial.md)
 - [The final check of v0.5.0](final-check.md)
+- [The final check of v0.6.0](final-check-of-v060.md)
+- [The promises of v0.6.0, and their check](promises-of-v060.md)
 - [Independent check of the promises](promise-check.md)
 - [Independent check of the first release](first-release-promise-check.md)
 - [Reading the caveats](caveats.md)

@@ -65,4 +65,4 @@ The verdicts come from builds shortly before b41fdbe2. A model that wrote none o
 - **GW-19 is weaker than in v0.5.0.** The changelog names only overdue payments, and the [manual](../docs/integrating/acceptance.md) also ended ones. With seed 505, the old rule would have reported 13 overdue and 6 ended payments as missing. All 136 that still waited were present.
 - **Every first run passed,** on 2 cores of a loaded machine: the rolling upgrade from v0.5.0 with its clients, the data of all five releases, a joiner's offline statement, and with seeds 404 and 505 three records (faults, a liar, an upgrade with a takeover) and the 11 scenarios. The six records have 130,271 calls and 150,804 payments.
 - **Three reproductions needed a new set-up,** and pass with their assertions unchanged. For a standby of v0.4.0 (W3007), the replicas stay at version 5, or the script waits for 6; each lookup gets 503. For the false creditor (W3010), the envelope names the gateway key, because version 6 refuses an earlier one; both verifiers accept the true receipt and refuse the false one. For the stale replica (W3011), the rotation needs `--without-handover`; the statement is refused. Each still shows its bug with the program or verifier of v0.5.0.
-- **Two reproductions with S3 have no result.** Rebuilding an outbox and starting a participant's stream from S3 both stop in their set-up, whose 3 GB file system fills. This check did not adapt them.
+- **Two reproductions with S3 have no result.** Rebuilding an outbox and starting a participant's stream from S3 both stop in their set-up, whose 3 GB file system fills. They [pass with a larger one](final-check-of-v060.md#reproductions).
